@@ -1,6 +1,8 @@
 """Verdicts on runs whose hosts were replaced, restored or not collected."""
 
 import shutil
+import sqlite3
+from contextlib import closing
 
 import msgspec
 import pytest
@@ -44,6 +46,8 @@ def test_replay_refuses_the_directory_of_one_host(run_copy):
 def test_export_refuses_the_launch_disk_of_a_tablet_on_another_host(run_copy):
     (run_copy.path / "configs").mkdir()
     run_copy.get_telemetry_path("tablet").unlink()
+    with closing(sqlite3.connect(run_copy.get_database_path("tablet"))) as database:
+        database.executescript("DELETE FROM statuses; DELETE FROM views")
     with pytest.raises(ValueError, match="another host"):
         export_map(run_copy.path, run_copy.path / "map.ply")
 

@@ -183,3 +183,9 @@ def test_tablet_that_cannot_store_its_restart_says_what_it_may_lack(run_director
         assert client.get(f"/api/status?{query}").json()["may_lack_markers"] == has_restarted
     data = client.get("/api/exports/map.las?accepts_rollback=true").content
     assert (b"may_lack_markers" in data) == (b"may_lack_updates" in data) == has_restarted
+
+
+def test_flown_disk_without_telemetry_is_no_launch_disk(run_directory, tmp_path):
+    (run_directory / "configs").mkdir()
+    export_map(run_directory, tmp_path / "map.ply")
+    assert float(read_ply_comments(tmp_path / "map.ply")["mission_time_s"]) > 99

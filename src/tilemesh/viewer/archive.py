@@ -77,7 +77,7 @@ def find_tablet_directory(run_directory: Path) -> Path:
     path = directory.get_database_path(TABLET_NAME)
     if not path.is_file():
         raise ValueError(f"{run_directory} is not a run directory: {path} is missing")
-    if directory.is_remote(TABLET_NAME):
+    if directory.is_remote(TABLET_NAME) and not _has_status(path):
         raise ValueError(
             f"{run_directory} has only the tablet's launch disk: it has not started, or runs on "
             "another host. Use that host's directory, or `collect` them all"
@@ -86,6 +86,13 @@ def find_tablet_directory(run_directory: Path) -> Path:
     check_model(directory, SceneModel(plan.merge_rule))
     check_tablet_files(directory, plan)
     return path.parent
+
+
+def _has_status(path: Path) -> bool:
+    """A launch disk has none."""
+    with suppress(*DATABASE_ERRORS), closing(connect_read_only(path)) as database:
+        return TabletStore(database).read_status() is not None
+    return False
 
 
 class MapArchive:
