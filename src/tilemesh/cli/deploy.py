@@ -126,24 +126,9 @@ def collect_hosts(
     from tilemesh.cli.evaluate import audit_promises
     from tilemesh.runtime.deployment.collection import collect_run
     from tilemesh.runtime.run_directory import RunDirectory
+    from tilemesh.viewer.marker_collection import collect_markers
 
-    collect_run(source_paths, output_directory, partial(_collect_markers, source_paths))
+    collect_run(source_paths, output_directory, partial(collect_markers, source_paths))
     if RunDirectory(output_directory).read_scenario().building.kind == "site":
         audit_promises(output_directory)  # Exits. A site has no truth to score against.
     raise typer.Exit(print_summary(api.evaluate_mission(output_directory)))
-
-
-def _collect_markers(source_paths: list[Path], output_directory: Path) -> None:
-    """Add the markers that only a replaced tablet has. Unlike tiles, no replica may hold them."""
-    from tilemesh.runtime.run_directory import RunDirectory
-    from tilemesh.viewer.annotations import AnnotationStore
-
-    mission_id = RunDirectory(output_directory).read_plan().mission_id
-    store, *sources = (
-        AnnotationStore(RunDirectory(path).get_node_directory("tablet"), mission_id)
-        for path in (output_directory, *sorted(source_paths))
-    )
-    for source in sources:
-        known = store.read_records()
-        if records := [r for r in source.read_records().values() if r.supersedes(known.get(r.key))]:
-            store.merge_records(records, {*known.values(), *records})

@@ -149,6 +149,22 @@ class AnnotationStore:
             with self._file.edit_content() as content:
                 _merge_content(content, records, copied_records)
 
+    def read_uncopied_edits(self) -> list[Marker]:
+        """Return the markers whose last edit another disk may not have seen."""
+        records, settings, _ = self._file.read_content()
+        return _list_markers(records[key] for key in records.keys() & settings.uncopied_writes)
+
+    def add_missing_markers(self, markers: Iterable[Marker]) -> None:
+        """Add, with a new id, each of `markers` whose position, kind and text no marker has."""
+        missing_markers = {_get_marker_content(marker): marker for marker in markers}
+        for marker in self.read_markers():
+            missing_markers.pop(_get_marker_content(marker), None)
+        if missing_markers:
+            with self._file.edit_content() as content:
+                for marker in missing_markers.values():
+                    key = derive_key(secrets.token_hex())
+                    _write_revision(content, key, marker, {"id": _get_next_id(content)})
+
     def read_priority_region(self) -> PriorityRegion | None:
         record = self.read_priority_record()
         return msgspec.convert(record, PriorityRegion) if record else None
@@ -216,6 +232,10 @@ def _decode_marker(record: MarkerRecord) -> Marker | None:
 
 def _list_markers(records: Iterable[MarkerRecord]) -> list[Marker]:
     return sorted(filter(None, map(_decode_marker, records)), key=lambda marker: marker.id)
+
+
+def _get_marker_content(marker: Marker) -> tuple[int, Vector, MarkerKind, str]:
+    return marker.floor, marker.position, marker.kind, marker.text
 
 
 def _get_next_id(content: Content) -> int:

@@ -12,9 +12,11 @@ from typing import Final, Literal, NamedTuple
 
 import msgspec
 
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.records import CRASH_KINDS, OutageRecord, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
+from tilemesh.runtime.tablet_views import TABLET_NAME, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
 
 MAX_RECORD_GAP_S: Final = 2.5 * TELEMETRY_INTERVAL_S
@@ -70,8 +72,8 @@ def read_boot_times(directory: RunDirectory, name: str) -> list[list[float]]:
 def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirectory | None:
     """Return the source that ran the node last.
 
-    Of several at once, it is the one whose disk got data last. If that does not decide, it is the
-    one that had the radio, or else the one that started last.
+    Of several at once, it is the one with the most data, then the one whose disk got data last,
+    then the one that had the radio, or else the one that started last.
     """
     activities = {
         _Activity(boots[-1][0], _find_running_time(boots[-1]), boots[-1][-1], str(item.path)): item
@@ -80,6 +82,10 @@ def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirecto
     }
     if not activities:
         return None
+    last = max(activities, key=attrgetter("running_s"))
+    concurrent = {i: source for i, source in activities.items() if i.running_s >= last.boot_s}
+    for item in _list_incomplete_boots(concurrent, name) if len(concurrent) > 1 else ():
+        del activities[item]
     last = max(activities, key=attrgetter("running_s"))
     # A host without a network runs its own air, so its nodes still receive each other's frames.
     progress_s = {
@@ -94,6 +100,27 @@ def select_last_source(sources: Sequence[RunDirectory], name: str) -> RunDirecto
     candidates = [item for item in candidates if item.running_s >= min_running_s]
     receptions = (_read_reception(activities[item], name, min_running_s) for item in candidates)
     return activities[max(zip(receptions, candidates, strict=True))[1]]
+
+
+def _list_incomplete_boots(sources: dict[_Activity, RunDirectory], name: str) -> list[_Activity]:
+    """Return those with less data than another, such as a spare that has not caught up."""
+    try:
+        totals = {item: _measure_data(source, name) for item, source in sources.items()}
+    except (*DATABASE_ERRORS, msgspec.DecodeError):
+        return []
+    return [item for item, total in totals.items() if any(total < t for t in totals.values())]
+
+
+def _measure_data(directory: RunDirectory, name: str) -> Counter[str]:
+    """Return the sum of the tablet's versions, or a replica's commit index by shard."""
+    if name == TABLET_NAME:
+        versions = {view.tile: view.version for view in read_tablet_views(directory).views}
+        return Counter(versions=sum(versions.values()))
+    indices = Counter[str]()
+    for record in directory.read_telemetry(name):
+        for shard, state in record.status.get("shards", {}).items():
+            indices[shard] = state["commit_index"]
+    return indices
 
 
 def _find_progress_time(directory: RunDirectory, name: str) -> float:

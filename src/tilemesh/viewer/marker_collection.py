@@ -1,0 +1,38 @@
+"""Merges the markers of all hosts that ran the tablet. Unlike tiles, no replica may hold them."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Final
+
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
+from tilemesh.runtime.tablet_views import TABLET_NAME
+from tilemesh.viewer.annotations import AnnotationStore, Marker
+
+_FIRST_KEYED_PLAN_VERSION: Final = 4
+"""Earlier releases have no tombstones, and each of their disks issues the same marker ids."""
+
+
+def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> None:
+    """Where the order of two hosts' writes is unknown, both stay as markers."""
+    output, sources = RunDirectory(output_directory), list(map(RunDirectory, sorted(source_paths)))
+    mission_id = output.read_plan().mission_id
+    store = AnnotationStore(output.get_node_directory(TABLET_NAME), mission_id)
+    telemetry = [read_complete_lines(source.get_telemetry_path(TABLET_NAME)) for source in sources]
+    unordered_markers: list[Marker] = []
+    for source, lines in zip(sources, telemetry, strict=True):
+        source_store = AnnotationStore(source.get_node_directory(TABLET_NAME), mission_id)
+        has_keys = source.read_plan_version() >= _FIRST_KEYED_PLAN_VERSION
+        if has_keys:
+            _merge_records(source_store, store)
+        # Another source continues a backup's records, and so has seen all its writes.
+        if not any(len(other) > len(lines) and other[: len(lines)] == lines for other in telemetry):
+            unordered_markers += (
+                source_store.read_uncopied_edits() if has_keys else source_store.read_markers()
+            )
+    store.add_missing_markers(unordered_markers)
+
+
+def _merge_records(source: AnnotationStore, destination: AnnotationStore) -> None:
+    known = destination.read_records()
+    if records := [r for r in source.read_records().values() if r.supersedes(known.get(r.key))]:
+        destination.merge_records(records, {*known.values(), *records})

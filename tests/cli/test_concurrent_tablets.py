@@ -1,0 +1,103 @@
+"""`collect` on two hosts that both ran a node, and on a backup of one."""
+
+import json
+import shutil
+import sqlite3
+from contextlib import closing
+
+import msgspec
+import pytest
+
+from tests.runtime import test_collection
+from tests.runtime.test_collection import END_S, NAME, append_boot
+from tilemesh.nodes.tablet.node import create_map_layout
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.messages import Quality
+from tilemesh.runtime.deployment.node_records import select_last_source
+from tilemesh.runtime.records import Counters, Telemetry
+from tilemesh.viewer import annotations
+from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.marker_collection import collect_markers
+
+hosts = test_collection.hosts
+
+
+def open_markers(directory):
+    return AnnotationStore(directory.get_node_directory("tablet"))
+
+
+def copy_tablet(source, destination):
+    paths = (directory.get_node_directory("tablet") for directory in (source, destination))
+    shutil.copytree(*paths, dirs_exist_ok=True)
+
+
+def collect_texts(output, old, new):
+    copy_tablet(new, output)
+    collect_markers([old.path, new.path], output.path)
+    markers = open_markers(output).read_markers()
+    assert len({marker.id for marker in markers}) == len(markers)
+    return sorted(marker.text for marker in markers)
+
+
+def start_tablets(old, new, is_backup):
+    append_boot(old, 1, range(0, 20, 2), "tablet")
+    append_boot(new, 1 if is_backup else 2, range(0 if is_backup else 10, END_S, 2), "tablet")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_uncopied_edit_stays_unless_the_other_host_has_seen_it(hosts, is_backup, is_deleted):
+    output, old, new = hosts
+    start_tablets(old, new, is_backup)
+    marker = open_markers(old).add_marker(1, 0, (1, 1, 0), "victim", "first")
+    copy_tablet(old, new)
+    open_markers(old).update_marker(marker.id, text="old")
+    open_markers(new).reserve_numbers(10)
+    open_markers(new).update_marker(marker.id, text="new")
+    if is_deleted:
+        open_markers(new).delete_marker(marker.id)
+    assert collect_texts(output, old, new) == ["new"] * (not is_deleted) + ["old"] * (not is_backup)
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_markers_of_an_earlier_release_are_not_merged_by_id(hosts, is_backup, monkeypatch):
+    output, old, new = hosts
+    start_tablets(old, new, is_backup)
+    for directory, text in ((old, "old"), (new, "new")):
+        path = directory.path / "plan.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 3}))
+        with monkeypatch.context() as patch:
+            patch.setattr(annotations, "derive_key", lambda name: bytes(8))
+            open_markers(directory).add_marker(1, 0, (1, 1, 0), "victim", text)
+    open_markers(old).update_marker(1, text="old")
+    assert collect_texts(output, old, new) == ["new"] + ["old"] * (not is_backup)
+
+
+def write_boot(directory, name, boot, totals):
+    """`totals` has, by time, the commit index of a replica or the version of the tablet's tile."""
+    records = [
+        Telemetry(
+            t=t,
+            node=name,
+            boot=boot,
+            status={"view_bytes": total}
+            if name == "tablet"
+            else {"shards": {0: {"commit_index": total}}},
+            counters=Counters(),
+        )
+        for t, total in totals.items()
+    ]
+    directory.get_telemetry_path(name).write_bytes(msgspec.json.Encoder().encode_lines(records))
+    directory.get_node_directory(name).mkdir()
+    with closing(sqlite3.connect(directory.get_database_path(name))) as database, database:
+        (store := TabletStore(database)).initialize(create_map_layout(directory.read_plan()))
+        store.append_view(1, 0, max(totals.values()), 0, Quality(0), b"")
+
+
+@pytest.mark.parametrize("name", ["tablet", NAME])
+@pytest.mark.parametrize("spare_total", [5, 50])
+def test_spare_is_selected_only_once_it_has_caught_up(hosts, name, spare_total):
+    _, old, spare = hosts
+    write_boot(old, name, 1, {t: min(t, 20) for t in range(0, END_S, 2)})
+    write_boot(spare, name, 2, {40: 0, 42: 1, 44: spare_total})
+    assert select_last_source([old, spare], name) is (spare if spare_total > 20 else old)
