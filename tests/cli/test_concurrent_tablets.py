@@ -101,3 +101,13 @@ def test_spare_is_selected_only_once_it_has_caught_up(hosts, name, spare_total):
     write_boot(old, name, 1, {t: min(t, 20) for t in range(0, END_S, 2)})
     write_boot(spare, name, 2, {40: 0, 42: 1, 44: spare_total})
     assert select_last_source([old, spare], name) is (spare if spare_total > 20 else old)
+
+
+def test_damage_to_the_markers_of_a_replaced_tablet_is_reported(hosts):
+    output, old, new = hosts
+    start_tablets(old, new, is_backup=False)
+    open_markers(old).add_marker(1, 0, (1, 1, 0), "victim", "Only here")
+    path = old.get_node_directory("tablet") / annotations.DATABASE_NAME
+    path.write_bytes(path.read_bytes().replace(b"Only here", b"Only hers"))
+    assert collect_texts(output, old, new) == []
+    assert open_markers(output).read_marker_list().is_damaged

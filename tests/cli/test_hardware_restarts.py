@@ -80,3 +80,11 @@ def test_node_that_is_running_is_refused(directory):  # noqa: F811
     with lock_node_files(directory, plan, [2]):
         run_node(directory.path, "replica-001", driver := StartingDriver())
     assert driver.landing_times_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bench test reads as a restart")
+def test_bench_test_leaves_no_clock_offset(directory):  # noqa: F811
+    with pytest.raises(KeyboardInterrupt):
+        run_node(directory.path, "scout-004", InterruptedDriver())
+    run_node(directory.path, "scout-004", driver := ScriptedDriver(t=-1.0))
+    assert directory.read_final_telemetry("scout-004")[-1].t == pytest.approx(driver.t, abs=1)

@@ -1,12 +1,13 @@
 """Merges the markers of all hosts that ran the tablet. Unlike tiles, no replica may hold them."""
 
+import shutil
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Final
 
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.runtime.tablet_views import TABLET_NAME
-from tilemesh.viewer.annotations import AnnotationStore, Marker
+from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore, Marker
 
 _FIRST_KEYED_PLAN_VERSION: Final = 4
 """Earlier releases have no tombstones, and each of their disks issues the same marker ids."""
@@ -29,7 +30,17 @@ def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> Non
             unordered_markers += (
                 source_store.read_uncopied_edits() if has_keys else source_store.read_markers()
             )
+            if source_store.read_marker_list().is_damaged:
+                _keep_damaged_file(source_store.directory, store.directory)
     store.add_missing_markers(unordered_markers)
+
+
+def _keep_damaged_file(source: Path, destination: Path) -> None:
+    """The quarantined file makes the page and the exports say that markers may be missing."""
+    name = f"{DATABASE_NAME}.damaged"
+    if not (destination / name).exists():
+        path = source / name if (source / name).exists() else source / DATABASE_NAME
+        shutil.copyfile(path, destination / name)
 
 
 def _merge_records(source: AnnotationStore, destination: AnnotationStore) -> None:
