@@ -4,6 +4,6 @@
 
 **Cause.** Only the world of a first camera was levelled, and the warning began at 6 degrees.
 
-**Fix.** A world is levelled, with a warning, if its floor rises by 0.3 m and the walls that face along the slope lean with it. The hall has 149 m² free. With `up_axis` set it only gets the warning. A slope between plumb walls stays; a building that leans as a whole is levelled unless that key is set.
+**Fix.** A world is levelled, with a warning, if its floor rises by 0.3 m, and both the camera and the walls that face along the slope lean with it. The hall has 149 m² free. With `up_axis` set it only gets the warning. The first fix [levelled real slopes](real-slope-was-levelled.md), and [moved the site](levelling-moved-the-site.md).
 
 **Test:** `test_tilted_z_up_world_is_levelled` in `tests/world/recording/test_site_geometry.py`.

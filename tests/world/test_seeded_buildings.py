@@ -44,6 +44,51 @@ def test_door_decides_the_up_axis_and_the_unit(tmp_path, size_m, unit_m, up_axis
     assert_has_true_corners(write_mesh(tmp_path / "site.ply", mesh, unit_m, up_axis), mesh)
 
 
+def create_hall_with_corner_window(width_m, height_m, has_gate):
+    window, gate = ((0.2, 2.3), (0.9, 2.05)), ((4, 7), (0, 3.5))
+    return create_boxes(
+        *((0, 0, z, 40, width_m, z + 0.2) for z in (-0.2, height_m)),
+        *((0, y, 0, 40, y + 0.2, height_m) for y in (0, width_m - 0.2)),
+        *cut_openings((0, 0, 0, 0.2, width_m, height_m), (1, 2), [window]),
+        *cut_openings((39.8, 0, 0, 40, width_m, height_m), (1, 2), [gate] * has_gate),
+    )
+
+
+@pytest.mark.parametrize(
+    ("width_m", "height_m", "has_gate"),
+    [
+        (12, 13, True),
+        (12, 20, True),
+        pytest.param(
+            12,
+            13,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a door"),
+        ),
+    ],
+)
+def test_corner_window_does_not_turn_a_hall(tmp_path, width_m, height_m, has_gate):
+    mesh = create_hall_with_corner_window(width_m, height_m, has_gate)
+    with suppress(ScenarioError):
+        assert_has_true_corners(write_mesh(tmp_path / "hall.ply", mesh), mesh)
+
+
+def test_corner_window_does_not_contradict_a_wide_hall(tmp_path):
+    mesh = create_hall_with_corner_window(20, 4, has_gate=True)
+    assert_has_true_corners(write_mesh(tmp_path / "hall.ply", mesh), mesh)
+
+
+@pytest.mark.xfail(strict=True, raises=ScenarioError, reason="it equals a door with x up")
+def test_stair_hole_does_not_pass_for_a_door(tmp_path):
+    mesh = create_boxes(
+        *((0, 0, z, 14, 11, z + 0.2) for z in (-0.2, 5.6)),
+        *((0, y, 0, 14, y + 0.2, 5.6) for y in (0, 10.8)),
+        *((x, 0, 0, x + 0.2, 11, 5.6) for x in (0, 13.8)),
+        *cut_openings((0, 0, 2.7, 14, 11, 2.9), (0, 1), [((0.2, 2.4), (4, 5))]),
+    )
+    assert_has_true_corners(write_mesh(tmp_path / "house.ply", mesh), mesh)
+
+
 @pytest.mark.parametrize("up_axis", ["y", "z"])
 @pytest.mark.parametrize("size_m", [(4, 3, 8), (6, 4, 7), (5, 2.5, 6)])
 def test_short_shaft_without_a_door_needs_the_up_axis(tmp_path, size_m, up_axis):

@@ -1,5 +1,7 @@
 """Rebuilds the world that a finished run flew in, or refuses to."""
 
+import dataclasses
+import re
 from contextlib import suppress
 from pathlib import Path
 from typing import Final
@@ -31,6 +33,10 @@ from tilemesh.world.world import (
 )
 
 TRUTH_NAME: Final = "truth.ply"
+REPORT_NAME: Final = "report.json"
+_OFFSET_NOTE: Final = re.compile(
+    r"the frames agree with building\.time_offset_s = (-?\d+\.\d+): assuming so"
+)
 _MAX_AREA_ERROR_SHARE: Final = 0.005
 _MAX_COLOR_ERROR: Final = 16
 """The mean over the faces and channels, of 255."""
@@ -49,7 +55,22 @@ def rebuild_world(directory: RunDirectory) -> World:
                 with suppress(ScenarioError):
                     earlier = replace(scenario, building=section)
                     return _build_checked_world(directory, earlier)
+            if scenario.building.kind == "recording" and scenario.building.time_offset_s is None:
+                with suppress(ScenarioError):
+                    return _build_with_reported_offset(directory, scenario)
         raise
+
+
+def _build_with_reported_offset(directory: RunDirectory, scenario: Scenario) -> World:
+    """Use the clock offset that the stored report notes, or else 0. Releases fit different ones."""
+    path = directory.path / REPORT_NAME
+    match = _OFFSET_NOTE.search(path.read_text("utf-8", "replace")) if path.exists() else None
+    section = replace(scenario.building, time_offset_s=float(match[1]) if match else 0.0)
+    world = _build_checked_world(directory, replace(scenario, building=section))
+    if match:  # The new report replaces the stored one, and must keep the note.
+        notes = match[0], *world.building.notes
+        world.building = dataclasses.replace(world.building, notes=notes)
+    return world
 
 
 def _list_earlier_sections(section: BuildingSection, plan: MissionPlan) -> list[BuildingSection]:

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tilemesh.evaluation.audit.completeness import IncompleteRunError
 from tilemesh.evaluation.audit.run_audit import AuditResult, audit_history
-from tilemesh.evaluation.flown_world import TRUTH_NAME, rebuild_world
+from tilemesh.evaluation.flown_world import REPORT_NAME, TRUTH_NAME, rebuild_world
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.html_report import write_html_report
@@ -34,7 +34,6 @@ from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, read_tablet_
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.real_site import check_has_model
 
-REPORT_NAME: Final = "report.json"
 SCORES_NAME: Final = "scores.jsonl"
 _REFERENCE_TOLERANCE: Final = 0.0005
 

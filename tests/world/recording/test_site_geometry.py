@@ -48,6 +48,53 @@ def test_tilted_z_up_world_is_levelled(tmp_path, axis, angle_deg):
     assert "building.up_axis" in world.building.warnings[0]
 
 
+def render_slope(site, is_camera_tilted=False):
+    """Return a capture, with z up, of a site whose floor and most of whose faces lean."""
+    tilt = Rotation.from_euler("y", {"room": -10, "deck": -3.4, "tunnel": 8}[site], degrees=True)
+    boxes = {
+        "room": [(-8, -4, 0, 8, 4, 3)],
+        "deck": [(x, y, 0, x + 1.8, y + 4.5, 1.5) for x in range(-20, 20, 5) for y in (-7.5, 3)],
+        "tunnel": [(x, y, 0, x + 0.3, y + 0.4, 3) for x in range(-20, 20, 2) for y in (-2, 1.6)],
+    }[site]
+    if site != "room":
+        half_width_m = 8 if site == "deck" else 2
+        boxes.append((-30, -half_width_m, 0, 30, half_width_m, 3))
+    mesh = create_boxes(*boxes)
+    mesh.vertices = tilt.apply(mesh.vertices)
+    t = np.linspace(0, 1, 60)
+    positions = tilt.apply(np.column_stack([10 * t - 5, 0.5 * np.sin(9 * t), 1.2 + 0 * t]))
+    cameras = Rotation.from_euler("ZY", np.column_stack([18 * t, 0.1 + 0 * t])) * OPTICAL_AXES
+    return render_mesh(
+        mesh, render_capture(positions, tilt * cameras if is_camera_tilted else cameras)
+    )
+
+
+@pytest.mark.parametrize("site", ["room", "deck", "tunnel"])
+def test_slope_under_a_level_camera_is_not_levelled(tmp_path, site):
+    capture = render_slope(site)
+    world = open_world(write_tum(tmp_path, capture))
+    assert_has_heights(world, capture)
+    assert not world.building.warnings
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a tilted world")
+def test_leaning_room_around_a_ground_robot_is_not_levelled(tmp_path):
+    capture = render_slope("room", is_camera_tilted=True)
+    assert_has_heights(open_world(write_tum(tmp_path, capture)), capture)
+
+
+@pytest.mark.parametrize("offset", [(80, 0, 0), (500_000, 5_400_000, 300)])
+def test_levelling_keeps_the_site_within_its_bounds(tmp_path, offset):
+    capture = render_lap().transform_world(Rotation.from_euler("y", 3, degrees=True), offset)
+    bounds = ROOM + offset + [[-1], [1]]
+    world = open_world(write_tum(tmp_path, capture) | {"bounds": bounds.tolist()})
+    building, positions = world.building, world.recording.frames.positions
+    np.testing.assert_allclose(np.ptp(building.vertices, axis=0), ROOM[1], atol=0.05)
+    assert building.floor_levels_m[0] == pytest.approx(offset[2] - 0.3, abs=0.1)
+    restored = Rotation.from_rotvec(building.site_rotation).apply(positions + building.site_offset)
+    np.testing.assert_allclose(restored, capture.positions, atol=1e-3, rtol=0)
+
+
 def test_sloping_floor_between_plumb_walls_is_not_levelled(tmp_path):
     mesh = create_boxes((0, 0, 0, 8, 6, 3))
     mesh.vertices[:, 2] += 0.08 * (mesh.vertices[:, 0] - 4)

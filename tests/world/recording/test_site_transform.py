@@ -8,7 +8,14 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import ROOM, create_scenario, render_lap, write_tum
+from tests.world.recording.captures import (
+    ROOM,
+    create_scenario,
+    render_capture,
+    render_lap,
+    write_tum,
+)
+from tests.world.test_inferred_inputs import compute_camera_poses
 from tests.world.test_meshes import create_house, create_world, write_mesh
 from tilemesh import api
 from tilemesh.viewer.exports import export_map
@@ -44,7 +51,7 @@ def test_run_of_a_release_that_inferred_another_up_axis_is_scored_again(tmp_path
     assert_is_scored_without_key(tmp_path, building | {"scale": 1}, "up_axis", "y")
 
 
-def assert_is_scored_without_key(tmp_path, building, key, value):
+def assert_is_scored_without_key(tmp_path, building, key, value, notes=()):
     """The run is flown with `key`, and stored without it or a `building_digest`."""
     scenario = create_scenario(building | {key: value}, sensor={}, duration_s=3)
     expected = api.run_mission(scenario, tmp_path / "run").report
@@ -53,9 +60,27 @@ def assert_is_scored_without_key(tmp_path, building, key, value):
     stored_scenario["building"][key] = run["building_digest"] = None
     for path, document in zip(paths, documents, strict=True):
         path.write_text(json.dumps(document))
+    if notes:
+        path = tmp_path / "run/report.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"notes": notes}))
     report = api.evaluate_mission(tmp_path / "run").report
     assert report.reference_point_count == expected.reference_point_count
     assert report.recall_min == expected.recall_min
+
+
+@pytest.mark.parametrize("offset_s", [0.0, 0.23])
+def test_run_of_a_release_that_fitted_another_time_offset_is_scored_again(tmp_path, offset_s):
+    capture = render_capture(*compute_camera_poses(np.arange(100) / 5))
+    building = write_tum(tmp_path / "scan", capture)
+    times_s = np.arange(-1, 21, 1 / 30)
+    positions, rotations = compute_camera_poses(times_s)
+    rows = np.column_stack([capture.times_s[0] + times_s + 0.2, positions, rotations.as_quat()])
+    np.savetxt(tmp_path / "scan/groundtruth.txt", rows, fmt="%.6f")
+    notes = [f"the frames agree with building.time_offset_s = {offset_s:.3f}: assuming so"]
+    assert_is_scored_without_key(
+        tmp_path, building, "time_offset_s", offset_s, notes if offset_s else []
+    )
+    api.evaluate_mission(tmp_path / "run")  # The replaced report must suffice too.
 
 
 def test_run_of_a_release_that_used_another_camera_info_is_scored_again(tmp_path):

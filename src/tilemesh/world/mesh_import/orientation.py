@@ -35,6 +35,10 @@ _MIN_HALL_WIDTH_RATIO: Final = 3.0
 _MIN_ROOF_SHARE: Final = 0.6
 _MIN_DOOR_RATIO: Final = 3
 """Of the doors with one axis up to those with any other. A window in a corner can pass for one."""
+_MIN_PASSAGE_RATIO: Final = 2
+"""Of the passages with y up to those with z up, or the reverse. Up to it, doors decide nothing."""
+_MIN_OVERRULING_COUNT: Final = 3
+"""Of passages, against the axis that the proportions show."""
 _MIN_ALIGNED_RATIO: Final = 5
 """Of two axes' shares of their facing area that is perpendicular to them."""
 _KEY_HINT: Final = 'set building.up_axis to "y" or "z", or to another axis such as "x" or "-y"'
@@ -95,11 +99,25 @@ def check_declared_axis(rooms: RoomSurvey, declared_axis: Axis, scale: float | N
 
 
 def _select_by_doors(rooms: RoomSurvey, scale: float | None) -> Axis | None:
-    """Return the up axis, of all six, with which by far the most openings are doorways."""
+    """Return the up axis, of all six, with which by far the most openings are doorways.
+
+    A corner window can pass for a door, so y or z must also suit the gates and other passages.
+    """
     scales = (scale,) if scale else KNOWN_SCALES
     counts = Counter(item.up_axis for item in rooms.passages if any(map(item.is_door, scales)))
     (axis, count), (_, next_count), *_ = *counts.most_common(2), (None, 0), (None, 0)
-    return axis if count >= _MIN_DOOR_RATIO * next_count else None
+    if count < _MIN_DOOR_RATIO * next_count:
+        return None
+    if axis not in ("y", "z"):
+        return axis
+    doors = [item for item in rooms.passages if item.up_axis == axis]
+    door_scale = max(scales, key=lambda value: sum(item.is_door(value) for item in doors))
+    counts = Counter(item.up_axis for item in rooms.passages if item.is_walkable(door_scale))
+    other_axis = _get_other_axis(axis)
+    if counts[axis] <= _MIN_PASSAGE_RATIO * counts[other_axis]:
+        return None
+    is_overruled = counts[axis] < _MIN_OVERRULING_COUNT and _select_up_axis(rooms) == other_axis
+    return None if is_overruled else axis
 
 
 def _may_be_on_side(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
@@ -123,7 +141,10 @@ def _may_be_on_side(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
     is_undivided = other_headroom_m > extents_m[other_axis] / 2
     if is_undivided and not has_storeys:  # A lone room, hall, corridor or shaft.
         if up_axis in walkable_axes:
-            return other_axis in walkable_axes and _select_lower_rooms(rooms) != up_axis
+            is_hall = headroom_m > _MIN_HALL_HEIGHT_M  # It may be higher than wide.
+            return other_axis in walkable_axes and bool(
+                is_hall or _select_lower_rooms(rooms) != up_axis
+            )
         if rooms.measure_roof_share(up_axis) > _MIN_ROOF_SHARE:
             return False
         length_m = max(extents_m["x"], extents_m[other_axis])

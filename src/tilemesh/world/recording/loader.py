@@ -50,8 +50,8 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
         prefix = f"{source.name}: " if len(sources) > 1 else ""
         notes += [prefix + note for note in source.notes]
         warnings += [prefix + warning for warning in source.warnings]
-    rotation = find_rotation_to_z_up(frames, section.up_axis, notes, warnings)
-    positions = frames.positions @ rotation.T
+    rotation, shift = find_rotation_to_z_up(frames, section.up_axis, notes, warnings)
+    positions = frames.positions @ rotation.T - shift  # The keys still describe the site.
     offset = find_site_offset(positions.min(axis=0))
     frames = frames.replace_fields(
         position=positions - offset, rotation=rotation @ frames.rotations
@@ -64,6 +64,7 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
         notes=tuple(notes),
         warnings=tuple(warnings),
         frame_conflict_share=conflict_share,
+        site_offset=convert_to_vector(offset + shift),
         site_rotation=convert_to_vector(Rotation.from_matrix(rotation.T).as_rotvec()),
     )
 
@@ -200,7 +201,6 @@ def _create_building(
         bounds=(convert_to_vector(bounds[0]), convert_to_vector(bounds[1])),
         floor_levels_m=levels_m,
         entrance=convert_to_vector(frames.positions[0]),
-        site_offset=convert_to_vector(offset),
     )
 
 

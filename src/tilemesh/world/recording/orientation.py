@@ -28,6 +28,8 @@ _MAX_FLOOR_RISE_M: Final = 0.3
 _MIN_WALL_COSINE: Final = 0.7
 _MIN_WALL_SHARE: Final = 0.02
 """Of the surface samples."""
+_MIN_VERTICAL_RATIO: Final = 2.0
+"""Of the angles from the camera's vertical to the up axis and to the floor's normal."""
 _MAX_UPWARD_COSINE: Final = 0.7
 _SAME_VERTICAL_COSINE: Final = 0.996
 _SAME_NORMAL_COSINE: Final = 0.985
@@ -40,7 +42,8 @@ _MIN_TRAVEL_M: Final = 0.5
 
 def find_rotation_to_z_up(
     frames: RecordedFrames, up_axis: str | None, notes: list[str], warnings: list[str]
-) -> FloatArray:
+) -> tuple[FloatArray, FloatArray]:
+    """Return the rotation, and the shift that it gives the site by levelling it."""
     declared_axis = None if up_axis else _get_declared_axis(frames)
     axis = up_axis or _infer_up_axis(frames, declared_axis)
     if declared_axis not in (None, axis):
@@ -62,14 +65,19 @@ def find_rotation_to_z_up(
     )
     if is_slam_world and tilt_deg > _MIN_TILT_DEG:
         notes.append(f"the floor is tilted by {tilt_deg:.0f} degrees in the poses: levelling it")
-        return np.asarray(leveling.as_matrix() @ rotation)
-    is_tilted = _is_world_tilted(frames, rotation[2], floor_normal)
-    if is_tilted and up_axis is None:
+        return np.asarray(leveling.as_matrix() @ rotation), np.zeros(3)
+    # A drone or a hand holds the camera level in a leaning room, or beside cars on a slope.
+    up_error, floor_error = np.linalg.norm(camera_vertical - [rotation[2], floor_normal], axis=1)
+    is_camera_level = up_error < floor_error / _MIN_VERTICAL_RATIO
+    is_tilted = not is_camera_level and _is_world_tilted(frames, rotation[2], floor_normal)
+    if is_tilted and up_axis is None and floor_error < up_error / _MIN_VERTICAL_RATIO:
         warnings.append(
-            f"The floor and the walls are tilted by {tilt_deg:.2g} degrees in the poses, and are "
+            f"The floor, the walls and the camera are tilted by {tilt_deg:.2g} degrees, and are "
             f'levelled. If the site itself leans, set building.up_axis = "{axis}".'
         )
-        return np.asarray(leveling.as_matrix() @ rotation)
+        is_origin_near = np.linalg.norm(frames.positions, axis=1).min() < frames.range_m
+        pivot = np.zeros(3) if is_origin_near else rotation @ frames.positions.mean(axis=0)
+        return np.asarray(leveling.as_matrix() @ rotation), leveling.apply(pivot) - pivot
     is_corroborated = camera_vertical @ floor_normal > _SAME_VERTICAL_COSINE
     if up_axis is None and (frames.rotations[:, :, 1] @ rotation[2]).mean() > 0.5:
         direction, opposite_axis = ("up", "z") if axis == "-z" else ("down", "-z")
@@ -81,11 +89,11 @@ def find_rotation_to_z_up(
         is_corroborated and _WARNING_TILTS_DEG[0] < tilt_deg < _WARNING_TILTS_DEG[1]
     ):
         warnings.append(
-            f"Both the floor and the camera are tilted by {tilt_deg:.0f} degrees. Unless the site "
+            f"The floor is tilted by {tilt_deg:.0f} degrees in the poses. Unless the site "
             "slopes, the poses are not aligned with gravity, and floor plans will be wrong. "
             "For a bag, set building.world_frame to a level frame."
         )
-    return rotation
+    return rotation, np.zeros(3)
 
 
 def _is_world_tilted(frames: RecordedFrames, up: FloatArray, floor_normal: FloatArray) -> bool:
