@@ -203,3 +203,14 @@ def test_camera_that_descends_a_shaft_is_upright_or_refused(tmp_path):
 def test_rolled_camera_that_pans_in_an_aisle_needs_the_up_axis(tmp_path):
     with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
         open_world(write_tum(tmp_path, render_flight("aisle", "rolled", "panning", 300)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the roofs of cars")
+def test_half_level_beside_the_path_is_a_floor(tmp_path):
+    t = np.linspace(0, 1, 60)
+    positions = np.column_stack([2 + 7 * t, 4 + 0 * t, 2.4 + 0 * t])
+    cameras = Rotation.from_euler("ZY", np.column_stack([18 * t, 0.2 + 0 * t])) * OPTICAL_AXES
+    mesh = create_boxes((0, 0, 0, 20, 8, 4.2), (10, 0, 0, 20, 8, 1.4))
+    capture = render_mesh(mesh, render_capture(positions, cameras))
+    levels_m = open_world(write_tum(tmp_path, capture)).building.floor_levels_m
+    assert levels_m == pytest.approx([-0.1, 1.3], abs=0.02)
