@@ -111,3 +111,11 @@ def test_damage_to_the_markers_of_a_replaced_tablet_is_reported(hosts):
     path.write_bytes(path.read_bytes().replace(b"Only here", b"Only hers"))
     assert collect_texts(output, old, new) == []
     assert open_markers(output).read_marker_list().is_damaged
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only concurrent boots are compared")
+def test_dead_tablet_is_preferred_to_a_later_spare_that_has_not_caught_up(hosts):
+    _, old, spare = hosts
+    write_boot(old, "tablet", 1, {t: min(t, 20) for t in range(0, 30, 2)})
+    write_boot(spare, "tablet", 2, {40: 0, 42: 1, 44: 5})
+    assert select_last_source([old, spare], "tablet") is old
