@@ -32,7 +32,8 @@ Seven bare steps stay open, and 40 buildings lose 4 of 248,305 walkable pixels.
 
 A later independent test flew 96 rails of 0.5 to 0.65 m and 144 doors on steps. The rule lowered the rails that are crossed at the end from 15 to 6,
 and closed two doors of 0.8 and 0.9 m, where one pixel of the step's riser was mapped 0.2 m too high. Demanding that the second pixel be over 0.45 m
-too, or that there be three, opened both doors and one more rail, so the rule stays. `test_narrow_door_on_a_step_with_stray_patches_has_a_route` is an
+too, or that there be three, opened both doors and one more rail, so the rule stays. Three of the six are 0.56 to 0.64 m high, beside steps of 0.3 m or more.
+`test_narrow_door_on_a_step_with_stray_patches_has_a_route` is an
 expected failure.
 
 **Tests.** `test_no_route_crosses_a_rail_beside_a_lower_platform` and `test_low_rail_closes_a_step_that_is_open_without_it` in
