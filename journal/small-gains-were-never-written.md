@@ -26,5 +26,18 @@ The flights diverge after 65 s, and the ninth target was not traced. The samples
 Appearance waits for a tile's geometry, so it finishes later. On seed 9303 the feed emptied at about 340 s, against 322 s without small
 gains and 328 s without their grants. With the grants and unrelated changes, seed 9301 was no longer drained at its limit of 300 s.
 
+An independent test then compared `field-demo` before and after this fix and the other changes to the model:
+
+| | Before | After |
+|---|---|---|
+| Drained, s, on the same planned flights (two seeds) | 241, 239 | 243, 243 |
+| Drained, s, exploring (nine seeds): mean and range | 299, 275 to 351 | 297, 269 to 315 |
+| Of 16 seeds, not drained at 300 s | 5 | 10 |
+| Of 16 seeds, with an illegible target | 4 | 4 |
+| Mean `final_recall` of the nine seeds | 0.9980 | 0.9970 |
+
+In the runs that were traced, only colour was left after `duration_s`. It starts when exploring ends and takes about 160 s, so the
+scenario's limit lies in the middle of the spread. The recall was lower in 13 of 16 seeds, but not on planned flights; its cause was not traced.
+
 **Tests.** `test_drained_scout_holds_no_new_surface` and `test_flying_scout_writes_small_gains_of_tiles_that_it_has_left` in
 `tests/nodes/test_sample_loss.py`.
