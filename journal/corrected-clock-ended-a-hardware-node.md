@@ -7,8 +7,9 @@ one after a complete flight. A drone that had been tested from the same director
 
 **Cause.** The node's time never decreases, so it is the driver's time plus an offset. The end of the sensing and of the mission were compared with that sum.
 
-**Fix.** Both follow the driver's time, also in the navigator's reserve for the flight home, and each offset is logged. An offset of more than a
-whole mission cannot come from a fast clock, so it still counts. A node that has flown to the end refuses a second launch.
+**Fix.** Both follow the driver's time, also in the navigator's reserve for the flight home, and each offset is logged. A driver's time of over a
+whole mission before the launch is no correction, so then the node's time counts. At first the offset decided that, and an independent test
+showed that several bench tests made `run_node` return at once. A node that has flown to the end refuses a second launch.
 
 **Cost.** A node whose clock a restart has reset runs on after the others, for as long as the clock has lost. Its battery still ends its flight.
 

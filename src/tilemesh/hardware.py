@@ -206,6 +206,11 @@ def run_node(
         if disk := open_node_disk(files, plan, node_id, use_fsync=True):
             stack.enter_context(closing(disk))
         host = _HardwareHost(files, node_id, disk, hardware)
+        if host.platform.time_offset_s and host.platform.now >= end_s + host.get_clock_lead():
+            raise ScenarioError(
+                f"{name} has records up to {host.platform.now:.0f} s of {end_s:.0f} s, and "
+                f"get_time() is {hardware.get_time():.0f} s; correct it, or plan a new mission"
+            )
         if node_id == TABLET_ID:
             from tilemesh.viewer.marker_exchange import start_marker_exchange
             from tilemesh.viewer.server import create_viewer_hook
@@ -262,10 +267,10 @@ class _HardwareHost:
     def get_clock_lead(self) -> float:
         """Return the seconds by which the node's time may be ahead of the mission's.
 
-        A clock that went back may have been fast before, unless it lost more than a whole mission.
+        A clock that went back may have been fast, unless it is a whole mission before the launch.
         """
         offset_s = self.platform.time_offset_s
-        return offset_s if offset_s <= self._end_s else 0.0
+        return offset_s if self.platform.now - offset_s >= -self._end_s else 0.0
 
     def run_cycle(self) -> None:
         """History records are durable before the next frame leaves, as the audit requires."""

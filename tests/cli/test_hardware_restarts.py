@@ -88,3 +88,22 @@ def test_bench_test_leaves_no_clock_offset(directory):  # noqa: F811
         run_node(directory.path, "scout-004", InterruptedDriver())
     run_node(directory.path, "scout-004", driver := ScriptedDriver(t=-1.0))
     assert directory.read_final_telemetry("scout-004")[-1].t == pytest.approx(driver.t, abs=1)
+
+
+def interrupt_twice(directory):  # noqa: F811
+    """Leave records past the end of the mission."""
+    for _ in range(2):
+        with pytest.raises(KeyboardInterrupt):
+            run_node(directory.path, "replica-001", InterruptedDriver())
+
+
+def test_node_runs_to_the_end_with_an_offset_of_more_than_the_mission(directory):  # noqa: F811
+    interrupt_twice(directory)
+    run_node(directory.path, "replica-001", driver := ScriptedDriver())
+    assert driver.t >= 10
+
+
+def test_records_past_the_end_and_a_clock_long_before_the_launch_are_refused(directory):  # noqa: F811
+    interrupt_twice(directory)
+    with pytest.raises(ScenarioError, match="records up to"):
+        run_node(directory.path, "replica-001", ScriptedDriver(t=-100.0))
