@@ -15,7 +15,7 @@ A change names the level of its plan.
 three floors gains no deck. A level platform of 10 m² that falls now gets a plan.
 
 **Open.** A deck that falls under 20 m² without an announced change is no longer listed. Two of the three decks were unlisted for about 2 s, until the
-status had the change, and a page that loads a plan just then lacks the deck's button until a tile of that floor changes. An export does not delete the files of an earlier one.
+status had the change. The page reloads its plan then, by the status's `changed_cell_count`. An export does not delete the files of an earlier one.
 
 **Tests** in `tests/viewer/test_deck_plans.py`: `test_deck_keeps_its_plan_after_a_collapse`, `test_page_stays_on_a_deck_that_is_not_on_the_map` and
 `test_page_shows_a_change_on_its_deck`.

@@ -232,6 +232,16 @@ def test_page_shows_a_change_on_its_deck(mezzanine_run, open_page, monkeypatch):
         tablet.page.goto("about:blank")
 
 
+def test_page_reloads_its_plan_once_the_status_has_a_change(mezzanine_run, open_page):
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        status = tablet.fetch_json("status")
+        status["changed_cell_count"] += 40
+        with tablet.page.expect_request("**/api/floors/0/plan?*"):
+            tablet.page.route("**/api/status?*", lambda route: route.fulfill(json=status))
+        tablet.page.goto("about:blank")
+
+
 def test_page_says_that_a_point_is_on_another_deck(mezzanine_run, open_page):
     with serve_finished_run(mezzanine_run) as url:
         tablet = open_page(url)

@@ -132,6 +132,8 @@ class Status(ApiModel):
     """The markers whose current revision too few replicas in contact have confirmed."""
     may_lack_markers: bool
     """The markers' file was damaged, or a restarted tablet has not read enough of their copies."""
+    changed_cell_count: int
+    """The cells of announced changes, on which the list of decks depends."""
     priority_region: PriorityRegion | None
     priority_visit_s: float | None
     """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
@@ -243,6 +245,9 @@ def get_status(
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
         may_lack_markers=marker_list.is_damaged or snapshot.is_fetching_markers,
+        changed_cell_count=(
+            sum(map(len, snapshot.status.changed_cells.values())) if snapshot.status else 0
+        ),
         priority_region=region,
         priority_visit_s=find_priority_visit_time(
             tablet_map.grid, snapshot, tablet_map.floors, region

@@ -51,6 +51,11 @@ export function getContentKey(tiles, status = state.status) {
   return String(tiles ? tiles.map((tile) => sequences[tile]) : sequences);
 }
 
+/** Like `getContentKey`, for answers that also depend on the fallen parts of decks. */
+function getDeckContentKey(tiles, status = state.status) {
+  return `${getContentKey(tiles, status)}/${status.changed_cell_count}`;
+}
+
 /** The last plan of each floor and deck, which stays available without a connection. */
 const plans = new Map();
 
@@ -59,7 +64,7 @@ function getPlanKey(floor, deckLevelM) {
 }
 
 export function isPlanCurrent(plan) {
-  return plan.contentKey === getContentKey(plan.tiles);
+  return plan.contentKey === getDeckContentKey(plan.tiles);
 }
 
 async function refreshPlan(floor = state.floor, deckLevelM = state.deckLevelM) {
@@ -73,7 +78,7 @@ async function refreshPlan(floor = state.floor, deckLevelM = state.deckLevelM) {
   const olderTiles = listRolledBackTiles(plan.tiles, plan.versions, minimumVersions);
   revertTiles(plan, previous?.level_m === plan.level_m ? previous : undefined, olderTiles);
   recordVersions(plan.tiles, plan.versions);
-  plan.contentKey = getContentKey(plan.tiles, status);
+  plan.contentKey = getDeckContentKey(plan.tiles, status);
   plans.set(key, plan);
   if (key === getPlanKey(state.floor, state.deckLevelM)) updateState({ plan });
 }
@@ -119,8 +124,8 @@ function listForgottenChanges(changes, { tile_versions: versions, history_start_
 function createRefresh(name, after) {
   let loadedKey = null;
   return async () => {
-    if (!state[after] || (state[name] && loadedKey === getContentKey())) return;
-    const [key, atS] = [getContentKey(), state.status.atS];
+    if (!state[after] || (state[name] && loadedKey === getDeckContentKey())) return;
+    const [key, atS] = [getDeckContentKey(), state.status.atS];
     const response = await fetchJson(name);
     if (name === "changes" && state.changes.length) {
       // The response may be from newer versions than the last status.
