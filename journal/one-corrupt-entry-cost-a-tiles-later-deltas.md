@@ -7,7 +7,7 @@ deltas of a hot tile only within a view, and the audit then called correct reads
 
 **Fix.** The table `log_parity` holds the XOR of every eight entries that are 16 apart. It changes in the same transaction as the log,
 so it never brings back a deleted entry. A starting replica rebuilds each entry that is the only one missing from its stripe, and
-accepts it only by its own checksum. That covers any one entry, and up to 16 in a row, as on a damaged page. The log is then whole, so
+accepts it only by its own checksum. That covers any one entry, and up to 16 in a row, which was [too few for a page](zeroed-page-exceeded-the-parity.md). The log is then whole, so
 nothing is archived. `recover` counts such entries too.
 
 | Option | Why it was rejected, by reasoning |

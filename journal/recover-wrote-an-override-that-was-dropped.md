@@ -32,7 +32,10 @@ heard of the repair from the tablet, and still took over. Only time tells that f
 time of the command, and `PeerState` says when a leader delivered the configuration. A later one counts as a heard leader. A wrong clock
 can only void an override, or leave it as it was. That test's script then saw no recovery and no archive.
 
-**What stays.** A survivor that hears no voter with that time, since it is isolated or they have restarted, takes over, which one test expects. The other side's
+A restart of the tablet brought that error back, on separate processes, since the time was only in memory. Each voter now stores it with its
+configuration, in a trailing field of its record.
+
+**What stays.** A survivor that is isolated, or whose host had a reset or fast clock at the command, takes over, which two tests expect. The other side's
 deltas are then restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
 
 **Tests.** `tests/replication/test_override_validity.py`, in both directions.

@@ -10,4 +10,8 @@ still learns the epoch. The same script then peaked at 1.09 MB, against 0.93 MB 
 **Cost.** The tablet keeps version 0 for a blank tile. If a recovery loses all of a tile's deltas and the tablet is wiped too, that
 version is below the one that a program has seen, until the tile is mapped again.
 
+**A regression.** A priority region gives its tiles rows, so its blank tiles still reached the tablet with their epoch. Another independent test
+then wiped the tablet, and 61 of 72 versions fell to 0. A blank tile now counts as version 0 in a row too, and that script saw none fall.
+The cost above stays, as an expected failure.
+
 **Test.** `tests/nodes/test_feed_after_recovery.py`.

@@ -228,16 +228,14 @@ def check_refusal_reason(observations):
 
 def check_refused_not_applied(observations):
     """A former member keeps its log as it is, instead of archiving it. If that log ends before the
-    refusal's epoch, the refusal has superseded it.
+    refusal's epoch, and another log has reached that, it is superseded.
     """
     for refusal in observations.select_events("refuse"):
         tile, epoch = refusal["tile"], get_epoch(refusal["version"])
-        if holders := [
-            replica
-            for replica in observations.holders.get(refusal["delta"], ())
-            if tile not in observations.tile_shards
-            or observations.get_log_epoch(replica, tile) >= epoch
-        ]:
+        holders = observations.holders.get(refusal["delta"], ())
+        replicas = {*holders, *observations.database_paths} if holders else ()
+        later = {r for r in replicas if observations.get_log_epoch(r, tile) >= epoch}
+        if holders := later.intersection(holders) if later else holders:
             yield f"refused delta {refusal['delta']} is applied on {sorted(holders)}"
 
 

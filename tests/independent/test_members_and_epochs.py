@@ -6,6 +6,7 @@ import pytest
 
 from testbed.independent.observations import read_memberships
 from testbed.independent.violations import find_violations
+from testbed.independent.write_checks import check_refused_not_applied
 from tests.independent import check
 from tests.independent.test_checks import (
     REPLICAS,
@@ -117,18 +118,24 @@ def test_only_the_other_side_may_write_after_a_later_epoch(submit_s, node, is_vi
 
 
 @pytest.mark.parametrize(
-    ("log_epoch", "refusal_version", "is_violation"),
-    [(0, EPOCH_START + 1, False), (3, EPOCH_START + 1, True), (0, 1, True)],
+    ("log_epochs", "refusal_version", "is_violation"),
+    [
+        ((0, 3), EPOCH_START + 1, False),
+        ((0, 0), EPOCH_START + 1, True),
+        ((3, 3), EPOCH_START + 1, True),
+        ((0, 3), 1, True),
+    ],
 )
 def test_only_a_superseded_log_may_have_applied_a_refused_delta(
-    log_epoch, refusal_version, is_violation
+    log_epochs, refusal_version, is_violation
 ):
     run = Example()
     run.change("refuse_b", version=refusal_version)
     run.add_entry(3, "b")
     observations = run.create_observations()
-    observations.tile_shards, observations._replica_epochs = {7: 0}, {REPLICAS[0]: {(0, log_epoch)}}
-    assert ("check_refused_not_applied" in find_violations(observations)) == is_violation
+    observations.tile_shards, observations.database_paths = {7: 0}, dict.fromkeys(REPLICAS)
+    observations._replica_epochs = {REPLICAS[i]: {(0, e)} for i, e in enumerate(log_epochs)}
+    assert any(check_refused_not_applied(observations)) == is_violation
 
 
 def test_recovered_run_passes():

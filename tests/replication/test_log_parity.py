@@ -52,10 +52,13 @@ def test_recovery_of_a_lone_log_needs_no_other_table(table):
     assert recover_lone_log(cluster) == deltas
 
 
-def test_recovery_of_a_lone_log_keeps_the_deltas_of_a_zeroed_page(tmp_path):
+@pytest.mark.parametrize(("padding_bytes", "delta_count"), [(300, 60), (60, 120), (20, 120)])
+def test_recovery_of_a_lone_log_keeps_the_deltas_of_a_zeroed_page(
+    tmp_path, padding_bytes, delta_count
+):
     cluster = start_cluster(max_base_age=16)
-    writer = Writer(cluster, padding_bytes=300)
-    cluster.run_until(lambda: len(cluster.merges) > 60, 400)
+    writer = Writer(cluster, padding_bytes=padding_bytes)
+    cluster.run_until(lambda: len(cluster.merges) > delta_count, 400)
     writer.is_stopped = True
     cluster.run_for(5)
     disk = cluster.replicas[1].disk
@@ -100,12 +103,12 @@ def test_parity_follows_appends_overwrites_and_truncations(seed):
     table.create(database)
     table.parities.create(database)
     for _ in range(60):
-        for _ in range(choose.randrange(1, 60)):
+        for _ in range(choose.randrange(1, 120)):
             expected.append(choose.randbytes(choose.randrange(40)) + bytes(choose.randrange(3)))
             table.write(database, 0, len(expected), expected[-1])
         first_index = choose.randint(1, len(expected))
         query = "DELETE FROM log WHERE log_index BETWEEN ? AND ?"
-        database.execute(query, (first_index, first_index + choose.randrange(16)))
+        database.execute(query, (first_index, first_index + choose.randrange(96)))
         index = choose.randint(1, len(expected))
         expected[index - 1] = choose.randbytes(9)
         table.write(database, 0, index, expected[index - 1])

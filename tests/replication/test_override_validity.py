@@ -15,6 +15,7 @@ from tests.replication.test_disk_repair import FileDisk, restart_with_damaged_pa
 from tests.replication.test_log_gaps import damage_entries
 from tests.replication.test_override import move_to_directory, override_shard, stall_cluster
 from tilemesh.cli.main import app
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.storage.store import OVERRIDES
 from tilemesh.runtime.deployment import mission_time
@@ -200,3 +201,26 @@ def test_isolated_survivor_does_not_take_over_a_shard_that_has_healed():
     cluster.allows_divergence = True
     cluster.start_all().run_for(30)
     assert not cluster.get_group(follower).leader
+
+
+def start_survivor_of_a_healed_shard(*, restarts_tablet, has_clock):
+    """Return whether it takes over, with only the tablet in reach."""
+    cluster, follower = stop_follower()
+    other_ids = cluster.replicas.keys() - {follower}
+    override_shard(cluster, other_ids, is_running=False, written_s=cluster.now * has_clock or None)
+    run_writer(cluster, 60)
+    cluster.cut_links = cluster.list_boundary_links(other_ids)
+    if restarts_tablet:
+        cluster.crash_replica(TABLET_ID)
+    cluster.allows_divergence = True
+    cluster.start_all().run_for(60)
+    return bool(cluster.get_group(follower).leader)
+
+
+def test_override_is_void_although_the_tablet_has_restarted_since_the_repair():
+    assert not start_survivor_of_a_healed_shard(restarts_tablet=True, has_clock=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair may precede the command")
+def test_override_from_a_host_with_a_reset_clock_is_void_after_a_repair():
+    assert not start_survivor_of_a_healed_shard(restarts_tablet=False, has_clock=False)

@@ -198,10 +198,12 @@ class Subscription:
         self._grown_s = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_s
 
     def record_version(self, now: float, tile: int, version: int) -> None:
-        """A blank tile gets no row in any epoch, unless the tablet has reported a view of it."""
+        """A blank tile counts as version 0 in any epoch, unless the tablet has a view of it."""
         if not (remove_epoch(version) or self._has_row[bisect.bisect_left(self.tiles, tile)]):
             return
         row, held = self._get_row(tile), self.get_sent_version(tile)
+        if not (remove_epoch(version) or held.version):
+            version = 0
         if row["gain_m2"] < MIN_GAIN_M2:
             row["changed_s"] = now
         row["is_pending"] = version > 0 and (held.version, held.quality) < (version, Quality.FULL)

@@ -65,8 +65,6 @@ class Group:
         self._leaderless_s = math.inf
         self._probe_count = 0
         self._announcement_s = now
-        self.configured_s = 0
-        """See `PeerState`."""
         self._client_epoch, self._client_epoch_s = 0, math.inf
         """The highest epoch that a client has named, and when it first did."""
         if self.is_dormant:
@@ -331,7 +329,7 @@ class Group:
             self._host.peers.record_report(now, replica)
         if append.configuration:
             if append.configuration.version > log.configuration.version:
-                self.configured_s = max(0, int(now))
+                self._store_configuration_time(int(now))
             self._store_configuration(now, append.configuration)
         configuration = log.configuration
         is_committed = configuration.version == (append.term, append.committed_sequence)
@@ -352,7 +350,7 @@ class Group:
         was_recovering = self.is_recovering
         self._store_configuration(now, state.configuration)
         if state.configuration.version == self.log.configuration.version:
-            self.configured_s = max(self.configured_s, state.configured_s)
+            self._store_configuration_time(state.configured_s)
         if state.term == self.log.term:
             self._drop_leader(now, source)
         if self.leader:
@@ -373,6 +371,11 @@ class Group:
                 self._election_s = max(self._election_s, now + _VOTE_TIMEOUT_S)
         self._may_be_voter |= self.is_recovering
         self.log.store_configuration(configuration)
+
+    def _store_configuration_time(self, configured_s: int) -> None:
+        if configured_s > self.log.record.configured_s:
+            self.log.record.configured_s = configured_s
+            self.log.save_record()
 
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
@@ -429,7 +432,7 @@ class Group:
     def _send_state(self, destination: int) -> None:
         log = self.log
         state = PeerState(
-            log.group, log.term, log.configuration, bool(self.leader), self.configured_s
+            log.group, log.term, log.configuration, bool(self.leader), log.record.configured_s
         )
         self._host.send_message(destination, state, key=("state", self.log.group))
 

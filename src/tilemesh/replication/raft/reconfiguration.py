@@ -106,7 +106,7 @@ class Reconfigurer:
         if progress and progress.replied_round:
             self._free_bytes[replica] = progress.free_bytes
         free_bytes = self._free_bytes.get(replica)
-        missing_bytes = self._log.estimate_bytes_after(progress.match_index if progress else 0)
+        missing_bytes = self._log.estimate_missing_bytes(progress.match_index if progress else 0)
         ratio = min(_FLASH_BYTES_PER_LOG_BYTE, self._host.flash_bytes_per_log_byte)
         return free_bytes is None or ratio * missing_bytes <= free_bytes
 

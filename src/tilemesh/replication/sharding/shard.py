@@ -285,7 +285,7 @@ class Shard:
         has_heard_leader = (
             self.group.follower is not None
             or not self.group.is_recovering
-            or self.group.configured_s > (override.written_s or math.inf)
+            or log.record.configured_s > (override.written_s or math.inf)
         )
         if not is_expired and is_override_valid(
             override,

@@ -26,7 +26,8 @@ def repair_logs(database: sqlite3.Connection, shard: int) -> int:
 
 
 def create_archive(database: sqlite3.Connection, shard: int) -> int:
-    """Copy the intact entries of `shard` to a new archive, and return its key."""
+    """Copy the intact or rebuilt entries of `shard` to a new archive, and return its key."""
+    store.LOG.repair_records(database, shard)
     key = min(list_archives(database, shard), default=~shard + _SHARD_LIMIT) - _SHARD_LIMIT
     for index, entry in store.LOG.scan_intact_backwards(database, shard):
         store.LOG.write(database, key, index, entry)
@@ -35,7 +36,6 @@ def create_archive(database: sqlite3.Connection, shard: int) -> int:
 
 def archive_log(database: sqlite3.Connection, shard: int) -> None:
     """Archive the log of `shard`, which is not open, and let it start from nothing."""
-    repair_logs(database, shard)
     create_archive(database, shard)
     store.LOG.delete_from(database, shard)
     store.mark_state_lost(database, shard)

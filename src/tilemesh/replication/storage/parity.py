@@ -14,7 +14,8 @@ import msgspec
 
 from tilemesh.replication.storage.records import CorruptRecordError, Item, RecordTable, Value
 
-_STRIDE: Final = 16
+_STRIDE: Final = 96
+"""A page of 4,096 bytes holds about 90 of the smallest deltas."""
 _STRIPE_LENGTH: Final = 8
 _BLOCK_LENGTH: Final = _STRIDE * _STRIPE_LENGTH
 
@@ -72,6 +73,16 @@ class ParityTable(RecordTable[Value]):
                 self._write_stripe(database, owner, stripe, records | rebuilt)
         return repaired_count
 
+    def repair_record(self, database: sqlite3.Connection, owner: int, item: int) -> bool:
+        """Return whether `item` was corrupt or missing, and has been rebuilt."""
+        parity = self._read_parity(database, owner, _get_stripe(item))
+        if parity is None or item not in parity.sizes:
+            return False
+        records = self._read_stripe(database, owner, _get_stripe(item), None)
+        if record := self._rebuild_record(owner, records, parity).get(item):
+            database.execute(self._insert, (owner, item, record))
+        return bool(record)
+
     def scan_repaired(self, database: sqlite3.Connection, owner: int) -> Iterator[Value]:
         """Yield the values from item 1 on as `repair_records` would, but write nothing."""
         for item in range(1, max(self.list_indices(database, owner), default=0) + 1):
@@ -121,6 +132,12 @@ class ParityTable(RecordTable[Value]):
             self.parities.write(database, owner, stripe, _create_parity(records))
         else:
             self.parities.delete(database, owner, stripe)
+
+
+def count_records(item_count: int) -> int:
+    """Return the number of records, parity included, that hold the first `item_count` items."""
+    block_count, remainder = divmod(item_count, _BLOCK_LENGTH)
+    return item_count + block_count * _STRIDE + min(remainder, _STRIDE)
 
 
 def _get_stripe(item: int) -> int:

@@ -10,6 +10,7 @@ from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.log import Log
 from tilemesh.replication.raft.messages import Entry, Incarnation
 from tilemesh.replication.storage import archives, store
+from tilemesh.replication.storage.parity import count_records
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.store import ShardRecord
 from tilemesh.replication.wire import LogGap
@@ -130,14 +131,24 @@ class ShardLog(Log[Submit]):
     def estimate_entry_bytes(self, entry: Entry[Submit]) -> int:
         return _ENTRY_OVERHEAD_BYTES + (entry.command.payload_bytes if entry.command else 0)
 
+    def estimate_missing_bytes(self, index: int) -> float:
+        """Only the first entry of a stripe adds a parity record, so the others cost less."""
+        if index >= self.last_index:
+            return 0
+        record_count = count_records(self.last_index)
+        records_per_entry = (record_count - count_records(index)) / (self.last_index - index)
+        return self.estimate_bytes_after(index) * records_per_entry * self.last_index / record_count
+
     def archive_entries(self, first_index: int) -> None:
         """If a committed entry is deleted, the log starts from nothing, as a new incarnation.
 
         The copy id stays: no vote is forgotten, and most voters may do this at once.
+        A corrupt entry raises `CorruptRecordError`, since it would end the archive's restoration.
         """
         is_committed = first_index <= self.commit_index
-        entries = self.read_entries(1 if is_committed else first_index, self.last_index)
-        if any(entry.command for _, entry in entries):
+        entries = self.read_entries(1, self.last_index)
+        last_command_index = max((index for index, entry in entries if entry.command), default=0)
+        if last_command_index >= (1 if is_committed else first_index):
             key = archives.create_archive(self._database, self.group)
             self.record.archive_commit_indices[key] = self.commit_index
             self.save_record()

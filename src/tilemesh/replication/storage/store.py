@@ -55,6 +55,8 @@ class ShardRecord(msgspec.Struct, array_like=True):
     """Of the last start. Only `tilemesh recover` reads it."""
     archive_commit_indices: dict[int, int] = {}
     """By archive key, the commit index that its log had, if that is known."""
+    configured_s: int = 0
+    """See `PeerState`. Version 5 lacks it."""
 
 
 class _MembershipChange(msgspec.Struct, array_like=True, tag=32):
