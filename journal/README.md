@@ -104,6 +104,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 |---|---|
 | [acknowledgement-after-a-lost-copy](acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
 | [apartment-block-read-on-its-side](apartment-block-read-on-its-side.md) | An apartment block was read on its side |
+| [archive-omitted-a-corrupt-entry](archive-omitted-a-corrupt-entry.md) | An archive omitted a corrupt entry, and its log's later deltas were never restored |
 | [ascii-ply-with-tabs-refused](ascii-ply-with-tabs-refused.md) | An ASCII PLY with tabs was refused |
 | [audit-after-a-restored-backup](audit-after-a-restored-backup.md) | After a host was restored from a backup, the audit reported invented deltas |
 | [audit-took-a-replicas-view-for-the-tablets](audit-took-a-replicas-view-for-the-tablets.md) | The audit reported a replica's restored view as invented content |
@@ -116,13 +117,16 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [bay-behind-a-wall](bay-behind-a-wall.md) | All scouts landed while a bay behind a wall was unmapped |
 | [blank-base-kept-removed-walls](blank-base-kept-removed-walls.md) | With a blank base, removed walls stayed |
 | [bounds-made-a-recording-unusable](bounds-made-a-recording-unusable.md) | With bounds, an exact map of a recording was not usable |
+| [cached-bases-displaced-samples](cached-bases-displaced-samples.md) | Out of range, a scout shed new surface while it kept cached bases |
 | [car-roofs-were-a-floor](car-roofs-were-a-floor.md) | The roofs of cars were a floor of a recording |
 | [ceiling-taken-for-a-turned-wall](ceiling-taken-for-a-turned-wall.md) | In small rooms, a scout with exact poses was lost for good |
 | [checker-blind-spots](checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
 | [clock-offsets](clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
 | [clock-past-the-end-refused](clock-past-the-end-refused.md) | A host whose clock was past the mission's end could not join it |
+| [collapsed-deck-turned-white](collapsed-deck-turned-white.md) | A mezzanine that collapsed turned white on the page |
 | [collect-dropped-records](collect-dropped-records.md) | `collect` dropped histories and flights, and took the wrong disk |
 | [collect-hid-a-dead-host](collect-hid-a-dead-host.md) | `collect` called a run valid although a host had died |
+| [collect-lost-a-second-tablets-data](collect-lost-a-second-tablets-data.md) | `collect` lost data of a second host that had run the tablet |
 | [collect-takes-the-disk-of-a-host-without-radio](collect-takes-the-disk-of-a-host-without-radio.md) | `collect` took the disks of a host that had no radio, because it started last |
 | [collect-took-a-partitioned-hosts-disk](collect-took-a-partitioned-hosts-disk.md) | `collect` took the disks of a replaced host that ran on without a network |
 | [complete-before-the-wing](complete-before-the-wing.md) | A floor was Complete while a wing, or half of its one room, was unmapped |
@@ -131,6 +135,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [concurrent-recoveries](concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
 | [confirmed-marker-writes-were-undone](confirmed-marker-writes-were-undone.md) | A spare or resumed tablet confirmed marker writes, and undid them when the copies returned |
 | [copy-back-kept-an-earlier-missions-victims](copy-back-kept-an-earlier-missions-victims.md) | The first mission after an upgrade showed the victims of the one before |
+| [corner-window-passed-for-a-door](corner-window-passed-for-a-door.md) | A corner window laid a mesh on its side |
 | [corrected-clock-ended-a-hardware-node](corrected-clock-ended-a-hardware-node.md) | A hardware node ended early after a clock correction, and a second launch returned silently |
 | [correcting-tap-saved-a-victim](correcting-tap-saved-a-victim.md) | A second tap during a move started a new victim |
 | [corrupt-entry-drops-log](corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
@@ -141,12 +146,14 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [damaged-byte-blocks-start](damaged-byte-blocks-start.md) | One damaged byte kept a node from ever starting |
 | [damaged-markers](damaged-markers.md) | One damaged byte in the markers' file blocked the whole map |
 | [damaged-record-beside-one-member](damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
+| [deck-beside-another-was-blocked](deck-beside-another-was-blocked.md) | A deck 0.45 m above another was blocked, and the ground counted twice |
 | [deck-seen-edge-on-stayed](deck-seen-edge-on-stayed.md) | A fallen deck stayed if it was seen through only at a flat angle |
 | [decks-on-no-plan](decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
 | [deleted-database-counts-as-copy](deleted-database-counts-as-copy.md) | A running replica whose database was deleted still counted as a copy |
 | [dismissal-hid-a-second-collapse](dismissal-hid-a-second-collapse.md) | A second collapse beside a dismissed one was never announced |
 | [displaced-radios](displaced-radios.md) | A replaced host that returned for a moment silenced its replacement |
 | [dock-cut-off-its-hall](dock-cut-off-its-hall.md) | A dock of 1.3 m cut its whole hall off at that height |
+| [documents-contradicted-each-other](documents-contradicted-each-other.md) | The documents contradicted each other |
 | [draft-unsavable-after-a-wipe](draft-unsavable-after-a-wipe.md) | An edit of a marker that a wipe had taken could never be saved |
 | [drain-ended-on-two-copies](drain-ended-on-two-copies.md) | A run counted as drained while a shard had two copies and spare replicas |
 | [drained-without-the-tablet](drained-without-the-tablet.md) | A run was "drained" when it was not, and the reverse |
@@ -184,6 +191,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [gimbal-passed-for-the-tracker](gimbal-passed-for-the-tracker.md) | A gimbal passed for a bag's tracker |
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [groups-apart-behind-a-marginal-link](groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
+| [half-level-beside-the-path-is-no-floor](half-level-beside-the-path-is-no-floor.md) | A half level beside a recording's path is no floor |
 | [hall-in-inches-read-as-centimetres](hall-in-inches-read-as-centimetres.md) | A tall hall in inches was read as centimetres |
 | [hardware-drain](hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [hazard-on-stairs](hazard-on-stairs.md) | A route ignored a hazard on the stairs below the marker's floor |
@@ -201,6 +209,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [impossible-terms-archived-logs](impossible-terms-archived-logs.md) | An impossible previous term made its recipient archive the log |
 | [intact-databases-discarded](intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
 | [interrupted-host-ends-page](interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
+| [inverted-camera-disabled-the-turn-check](inverted-camera-disabled-the-turn-check.md) | With a camera that is mounted upside down, the turn check did nothing |
 | [jump-during-a-frames-delivery-was-taken-for-lag](jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |
 | [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
 | [large-search-box-delayed-writes](large-search-box-delayed-writes.md) | A generous search box kept the tablet empty for three minutes |
@@ -208,6 +217,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [last-host-was-offered-no-recovery](last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
 | [last-open-pixel-of-a-hole](last-open-pixel-of-a-hole.md) | Routes crossed overhung holes and unseen treads without a warning |
 | [late-start-counted-as-a-restart](late-start-counted-as-a-restart.md) | After a late start, every scout waited 15 s for a map that did not exist |
+| [levelling-moved-the-site](levelling-moved-the-site.md) | Levelling moved a recording out of its bounds |
 | [limits-of-consensus](limits-of-consensus.md) | Some stalls and losses remain, since every protocol that ends them causes a worse one |
 | [lone-log-lost-deltas-behind-a-gap](lone-log-lost-deltas-behind-a-gap.md) | A lone survivor lost its intact deltas behind a corrupt entry |
 | [lone-scout-sheds](lone-scout-sheds.md) | With little memory, a lone scout sheds samples instead of returning |
@@ -260,13 +270,16 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [pit-added-an-underground-floor](pit-added-an-underground-floor.md) | A pit gave a mesh a floor in the earth |
 | [pitching-camera-refused](pitching-camera-refused.md) | An upright camera that pitches was refused |
 | [planned-swarm-repaired-no-mesh](planned-swarm-repaired-no-mesh.md) | On planned flights, destroyed replicas cut the mesh for good |
+| [points-on-the-wrong-deck](points-on-the-wrong-deck.md) | Inspect and a route's labels mixed up the decks of a floor |
 | [pose-errors-that-remain](pose-errors-that-remain.md) | Slides along a corridor go unnoticed, and bent corridors keep their drift |
 | [printed-label-under-a-marker](printed-label-under-a-marker.md) | In the PDF, a marker's icon could cover text |
+| [quantized-draco-was-too-large](quantized-draco-was-too-large.md) | Quantized glTF under Draco was 32,767 times too large |
 | [quarantined-file-fills-the-flash](quarantined-file-fills-the-flash.md) | A quarantined database kept a replica with a well-filled flash down |
 | [radius-hidden-until-drift-was-proven](radius-hidden-until-drift-was-proven.md) | No error radius showed until drift was proven, and a wipe erased a late proof |
 | [reachable-landing](reachable-landing.md) | A floor was reachable although no route led onto it |
 | [read-only-run-directory](read-only-run-directory.md) | A write-protected run was unreadable, and reported as lost data |
 | [readable-mission-key](readable-mission-key.md) | `plan` could leave the mission key readable by all users |
+| [real-slope-was-levelled](real-slope-was-levelled.md) | A recording's real slope was levelled |
 | [recording-up-axis](recording-up-axis.md) | A recording from a rolled or downward camera was mapped on its side |
 | [recover-reads-launch-disks](recover-reads-launch-disks.md) | `recover` took other hosts' launch disks for current ones |
 | [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
@@ -275,6 +288,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [recovery-gave-every-blank-tile-a-feed-row](recovery-gave-every-blank-tile-a-feed-row.md) | In a large search box, a recovery got every replica stopped for its memory |
 | [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
 | [redundant-samples-filled-scouts](redundant-samples-filled-scouts.md) | Scouts in range shed samples, and evicted their frames for samples that added nothing |
+| [refitted-offset-refused-an-earlier-run](refitted-offset-refused-an-earlier-run.md) | `report` refused an earlier run whose clock offset is now fitted better |
 | [refused-delta-is-restored-beside-its-replacement](refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch had refused was restored beside its replacement |
 | [registered-depth-info-refused](registered-depth-info-refused.md) | A depth camera's own calibration was refused if it named the colour frame |
 | [repair-filled-every-replica](repair-filled-every-replica.md) | The repair of a full replica filled all others |
@@ -328,6 +342,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
 | [slab-edges-closed-aisles](slab-edges-closed-aisles.md) | Ragged edges of slabs counted as rails, whose continuations closed bare aisles |
 | [slope-moved-exact-poses](slope-moved-exact-poses.md) | A slight slope moved exact poses with a coarse sensor |
+| [small-fallen-deck-counted-as-an-obstacle](small-fallen-deck-counted-as-an-obstacle.md) | After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop (partly open) |
 | [small-gains-were-never-written](small-gains-were-never-written.md) | Gains under 0.15 m² of a tile were never written |
 | [small-sensor-gets-lost](small-sensor-gets-lost.md) | With an 8 x 8 sensor, exact scouts count as lost (open) |
 | [solid-stairs-lacked-a-route](solid-stairs-lacked-a-route.md) | Solid stairs have no route while their top tread is unmapped |
@@ -342,6 +357,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [tablet-restart-forgot-a-displaced-scout](tablet-restart-forgot-a-displaced-scout.md) | After the tablet and a displaced scout had restarted, the scout wrote 12 m off |
 | [tablet-wipe-ended-a-cut-off](tablet-wipe-ended-a-cut-off.md) | The tablet's wipe ended "Cut off" while all scouts were out of range |
 | [tests-looser-than-first-release](tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |
+| [thin-level-sheets-make-scouts-lost](thin-level-sheets-make-scouts-lost.md) | Beside a thin shelf or a level grid of bars, exact scouts count as lost (open) |
 | [thin-stairs-made-scouts-lost](thin-stairs-made-scouts-lost.md) | With a coarse sensor, thin stairs made exact scouts lost for the rest of their flight |
 | [tile-was-current-during-its-restoration](tile-was-current-during-its-restoration.md) | A tile was "current" while a returned replica was still restoring its deltas |
 | [tilted-recording-gave-a-sloping-floor](tilted-recording-gave-a-sloping-floor.md) | A recording's tilted world gave a sloping floor |
@@ -354,6 +370,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [unmarked-shafts-and-edges](unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
 | [unverified-wal](unverified-wal.md) | Damage outside the records accumulated unnoticed |
 | [upright-camera-in-a-narrow-room-refused](upright-camera-in-a-narrow-room-refused.md) | An upright camera in a narrow room was refused |
+| [valid-tf-trees-were-refused](valid-tf-trees-were-refused.md) | Bags with an inverted tf tree or a long mast were refused |
 | [vanished-outcome](vanished-outcome.md) | A vanished outcome record let a delta apply twice |
 | [verdict-on-an-incomplete-directory](verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
 | [versions-fell-after-a-tablet-restart](versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |
@@ -364,3 +381,4 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [wipe-forgot-a-silent-scout](wipe-forgot-a-silent-scout.md) | A wiped tablet trusted the tiles around a silent scout |
 | [wrong-measurements](wrong-measurements.md) | Measure overstated ledges, and outlived its map |
 | [year-taken-for-a-part-number](year-taken-for-a-part-number.md) | A year in a bag's name was taken for a part number |
+| [zeroed-page-exceeded-the-parity](zeroed-page-exceeded-the-parity.md) | One damaged page held more log entries than parity could rebuild |
