@@ -120,6 +120,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [cached-bases-displaced-samples](cached-bases-displaced-samples.md) | Out of range, a scout shed new surface while it kept cached bases |
 | [car-roofs-were-a-floor](car-roofs-were-a-floor.md) | The roofs of cars were a floor of a recording |
 | [ceiling-taken-for-a-turned-wall](ceiling-taken-for-a-turned-wall.md) | In small rooms, a scout with exact poses was lost for good |
+| [changes-starved-marker-copies](changes-starved-marker-copies.md) | After a large collapse, new markers got no copy for over a minute, and a wipe lost them |
 | [checker-blind-spots](checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
 | [clock-offsets](clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
 | [clock-past-the-end-refused](clock-past-the-end-refused.md) | A host whose clock was past the mission's end could not join it |
@@ -161,6 +162,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
 | [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
 | [earlier-run-scored-against-other-colours](earlier-run-scored-against-other-colours.md) | `report` scored an earlier release's run against other colours |
+| [earlier-write-reverted-a-later-edit](earlier-write-reverted-a-later-edit.md) | An earlier marker write reverted or deleted a later edit that was confirmed and copied |
 | [elections-outlasted-their-timeouts](elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [epoch-changed-no-tile-for-the-feed](epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |
 | [export-after-a-rollback](export-after-a-rollback.md) | The page exported and measured versions below those that it had shown |

@@ -24,3 +24,13 @@ These fixes added link confirmations, timestamps, pose reports and the delivery 
 | `field-demo`, seeds 9201 to 9210, median (worst) | 60 (70) | 60 (80) | 3.49 (4.37) | 3.64 (4.33) |
 | `field`, seed 9201 | 220 | 205 | 48.2 | 51.8 |
 | `pollard`, seed 9201 | 160 | 160 | 29.7 | 35.6 |
+
+## From 550fe85 to 714e4df
+
+These fixes added the writes of small gains and the backup of changed cells. The method is the same, and every audit was clean.
+
+| Mission | Usable before, s | After, s | Sent before, MB | After, MB |
+|---|---|---|---|---|
+| `field-demo`, seeds 9301 to 9310, median (worst) | 55 (85) | 55 (75) | 3.40 (4.84) | 3.46 (4.28) |
+| `field`, seed 9301 | 205 | 220 | 47.7 | 56.9 |
+| `pollard`, seed 9301 | 165 | 165 | 33.6 | 34.1 |

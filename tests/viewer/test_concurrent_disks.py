@@ -45,7 +45,7 @@ def test_write_during_a_resync_replaces_the_earlier_ones(stores, boot_s, is_dele
         second.update_marker(1, text=texts[0])
     else:
         second.delete_marker(1)
-    second.reserve_numbers(210)
+    second.reserve_numbers(210, is_boot=False)
     assert merge_stores(first, second) == texts
     merge_stores(second, first)
     assert first.read_markers() == second.read_markers()
@@ -110,3 +110,18 @@ def test_height_that_no_export_can_hold_is_refused(run_directory):
     client, marker = create_client(run_directory), {"floor": 0, "position": [4, 4, 1e39]}
     assert client.post("/api/markers", json=marker).status_code == 422
     assert client.put("/api/markers/1", json=marker).status_code == 422
+
+
+@pytest.mark.parametrize("texts", [["nobody"], []], ids=["edit", "deletion"])
+def test_write_during_an_earlier_boots_resync_does_not_replace_a_later_edit(stores, texts):
+    first, second = stores
+    second.reserve_numbers(70)
+    if texts:
+        second.update_marker(1, text=texts[0])
+    else:
+        second.delete_marker(1)
+    first.reserve_numbers(100)
+    first.update_marker(1, text="urgent")
+    record_copies(first)
+    second.reserve_numbers(200)
+    assert merge_stores(first, second) == ["urgent", *texts]

@@ -10,7 +10,7 @@ import pytest
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tests.nodes.swarm import Swarm
 from tests.viewer.test_missing_evidence import read_status, send_request
-from tilemesh.protocol.marker_messages import MarkerSummary
+from tilemesh.protocol.marker_messages import CHANGE_KEY_PREFIX, MarkerRecord, MarkerSummary
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import (
     DATABASE_NAME,
@@ -193,3 +193,14 @@ def test_missing_markers_are_announced_while_their_copies_are_out_of_reach(tmp_p
         swarm.accept_delivery = lambda envelope: True
         swarm.exchange_until(lambda: not read_status(swarm)["may_lack_markers"])
         assert swarm.store.read_markers() == [marker]
+
+
+def test_marker_does_not_wait_for_the_records_of_a_large_collapse(swarm):
+    swarm.run_for(20)
+    records = swarm.get_node(TABLET_ID)._changes.records
+    for tile in range(1000, 1300):
+        key = CHANGE_KEY_PREFIX + tile.to_bytes(4)
+        records[key] = MarkerRecord(key, 1, random.Random(tile).randbytes(900))
+    swarm.run_for(1)
+    swarm.add_marker("trapped")
+    swarm.exchange_until(lambda: not swarm.store.read_marker_list().uncopied_ids, timeout_s=10)

@@ -5,6 +5,7 @@ Markers are a set of records that merge by `supersedes`, so copies need no order
 
 import hashlib
 from collections.abc import Iterable
+from enum import IntEnum
 from typing import Annotated, Final
 
 import msgspec
@@ -14,11 +15,23 @@ from tilemesh.protocol.messages import Message, Payload, Unsigned
 KEY_BYTES: Final = 16
 CHANGE_KEY_PREFIX: Final = b"change"
 CLOCK_LEAD_KEY: Final = b"clock_lead"
-"""The keys of changed cells, and of the fastest clock's lead, are shorter than a marker's."""
+"""The keys of changed cells, and of the fastest clock's lead, in `RecordSet.NODE`."""
 SUMMARY_INTERVAL_S: Final = 5.0
 _PAGE_BYTES: Final = 1000
 
 Key = Annotated[bytes, msgspec.Meta(max_length=KEY_BYTES)]
+
+
+class RecordSet(IntEnum):
+    """Each set has its own digest and messages, so that no marker waits for a large collapse."""
+
+    MARKERS = 0
+    NODE = 1
+    """What the tablet node has derived from its views."""
+
+    @property
+    def priority(self) -> int:
+        return int(self is RecordSet.MARKERS)
 
 
 class MarkerRecord(msgspec.Struct, frozen=True, array_like=True):
@@ -39,20 +52,17 @@ class MarkerRequest(Message, frozen=True, tag=25):
     records: tuple[MarkerRecord, ...]
     after_key: Key | None
     """Unless None, requests the page of records that follows this key."""
+    record_set: RecordSet = RecordSet.MARKERS
 
 
 class MarkerSummary(Message, frozen=True, tag=26):
     """A replica that holds records also sends this unasked, since the tablet may have lost them."""
 
     digest: Key
-    """Of all records on the sender's disk."""
+    """Of all records of `record_set` on the sender's disk."""
     after_key: Key | None
     records: tuple[MarkerRecord, ...]
-
-
-def is_marker_key(key: bytes) -> bool:
-    """Return False for the records of the tablet node, which the viewer does not store."""
-    return len(key) == KEY_BYTES or not key.startswith((CHANGE_KEY_PREFIX, CLOCK_LEAD_KEY))
+    record_set: RecordSet = RecordSet.MARKERS
 
 
 def compute_digest(records: Iterable[MarkerRecord]) -> bytes:

@@ -56,6 +56,8 @@ class Settings(msgspec.Struct):
     """The tablet has restarted or resumed, and replicas may hold records that it lacks."""
     uncopied_writes: dict[bytes, bool] = {}
     """By key, the edits and deletions without copies: whether they were made while resyncing."""
+    recent_write_keys: set[bytes] = set()
+    """Of the writes while resyncing that no boot or pause has followed."""
 
 
 class Content(NamedTuple):

@@ -125,13 +125,25 @@ class AnnotationStore:
         """Begin a resync, and skip the numbers that another disk may have issued before `start_s`.
 
         At a boot, the file may be an old copy, whose uncopied writes have been superseded since.
+        Otherwise the clock has skipped, and the recent writes get revisions of the corrected time.
         """
         if (number := math.ceil(start_s * _NUMBERS_PER_S)) > 0:
-            with self._file.edit_content() as (_, settings, _):
+            with self._file.edit_content() as content:
+                settings = content.settings
                 settings.min_id = max(settings.min_id, number)
                 settings.min_revision = max(settings.min_revision, number)
                 settings.is_resyncing, writes = True, settings.uncopied_writes
                 settings.uncopied_writes = {k: v for k, v in writes.items() if v or not is_boot}
+                if is_boot:
+                    settings.recent_write_keys = set()
+                for key in settings.recent_write_keys & writes.keys() & content.records.keys():
+                    _renew_revision(content, content.records[key])
+
+    def record_pause(self) -> None:
+        """Another host may have written meanwhile, so no earlier write counts as the latest."""
+        if self._file.read_content().settings.recent_write_keys:
+            with self._file.edit_content() as content:
+                content.settings.recent_write_keys = set()
 
     def end_resync(self) -> None:
         with self._file.edit_content() as content:
@@ -204,6 +216,8 @@ class AnnotationStore:
                     self._replaced_markers.append(marker)
                     _write_revision(content, key, marker, changes)
                     settings.uncopied_writes[key] = settings.is_resyncing
+                    if settings.is_resyncing:
+                        settings.recent_write_keys.add(key)
                     return True
             is_deleted = marker_id in ids
             if not is_deleted and (settings.is_resyncing or marker_id <= settings.min_revision):
@@ -250,18 +264,20 @@ def _write_revision(
     content.records[key] = _encode_record(key, revision, fields[:1] if changes is None else fields)
 
 
+def _renew_revision(content: Content, record: MarkerRecord) -> None:
+    if marker := _decode_marker(record):
+        _write_revision(content, record.key, marker, {})
+    else:
+        version = max(record.version, content.settings.min_revision) + 1
+        content.records[record.key] = MarkerRecord(record.key, version, record.data)
+
+
 def _keep_write(content: Content, remote: MarkerRecord, own: MarkerRecord) -> None:
     """Keep the uncopied write `own`, which `remote` from another disk has just superseded.
 
-    A write during a resync is the later one, whatever the clocks say. Otherwise the order is
-    unknown, so both contents stay, each as a marker.
+    Their order is unknown, so both contents stay, each as a marker.
     """
     marker, remote_marker = _decode_marker(own), _decode_marker(remote)
-    if content.settings.uncopied_writes[own.key]:
-        if base := marker or remote_marker:
-            base = dataclasses.replace(base, revision=remote.version)
-            _write_revision(content, own.key, base, {} if marker else None)
-        return
     del content.settings.uncopied_writes[own.key]
     if marker and dataclasses.replace(marker, revision=remote.version) != remote_marker:
         key = derive_key(secrets.token_hex())
@@ -310,5 +326,6 @@ def _merge_content(
     copied_keys = [key for key in writes if content.records.get(key) in copied_records]
     for key in copied_keys:
         del writes[key]
+    content.settings.recent_write_keys &= writes.keys()
     has_new_copies = content.settings.copied_revisions != previous_revisions
     return bool(newer_records or copied_keys or aliases) or has_new_copies

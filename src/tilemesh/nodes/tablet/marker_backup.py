@@ -19,8 +19,8 @@ from tilemesh.protocol.marker_messages import (
     MarkerRecord,
     MarkerRequest,
     MarkerSummary,
+    RecordSet,
     compute_digest,
-    is_marker_key,
     take_page,
 )
 from tilemesh.protocol.mission import TABLET_ID
@@ -64,7 +64,7 @@ class _Holder:
 class MarkerBackup:
     """Another thread may assign `stored_records` and read the other public attributes."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, record_set: RecordSet) -> None:
         self.stored_records: Mapping[bytes, MarkerRecord] = {}
         self.state = BackupState({}, frozenset())
         self.mission_id = context.plan.mission_id
@@ -72,7 +72,7 @@ class MarkerBackup:
         """An earlier boot may have issued the marker ids of the mission times before this."""
         self.synced_s = 0.0
         """The last `reserved_s` whose resync has ended."""
-        self._context = context
+        self._context, self._record_set = context, record_set
         self._records: _Records = {}
         self._holders: dict[int, _Holder] = {}
         self._announced_s = 0.0
@@ -104,9 +104,7 @@ class MarkerBackup:
         stored_records = self.stored_records
         return bool(self._announced_s) and (
             len(self._unread_ids) >= self._write_quorum
-            or any(
-                r.supersedes(stored_records.get(key)) for key, r in self._select_markers().items()
-            )
+            or any(r.supersedes(stored_records.get(key)) for key, r in self._records.items())
         )
 
     def get_resync_deadline(self) -> float:
@@ -142,14 +140,6 @@ class MarkerBackup:
         if holder.after_key is None:
             holder.records, holder.after_key = {}, b""
 
-    def exchange_records(self, records: Mapping[bytes, MarkerRecord]) -> _Records:
-        """Add the node's own `records`, and return all known ones that are no markers."""
-        self._merge_records(records)
-        return {key: record for key, record in self._records.items() if not is_marker_key(key)}
-
-    def _select_markers(self) -> _Records:
-        return {key: record for key, record in self._records.items() if is_marker_key(key)}
-
     def poll(self, now: float) -> None:
         if self.awaits_relay and self._list_reachable_replicas():
             self._announced_s, self.awaits_relay = now + 2 * SUMMARY_INTERVAL_S, False
@@ -163,7 +153,7 @@ class MarkerBackup:
             self._query_unread_replicas(now)
         if now >= self.get_resync_deadline() and not self.may_lack_records:
             self.synced_s = self.reserved_s
-        self.state = BackupState(self._select_markers(), self._list_copied_records(now))
+        self.state = BackupState(dict(self._records), self._list_copied_records(now))
 
     def _query_unread_replicas(self, now: float) -> None:
         """A replica without records announces nothing, which must not be taken for its answer."""
@@ -171,10 +161,19 @@ class MarkerBackup:
         for relay in self._list_reachable_replicas() if is_required else ():
             if relay.node_id in self._unread_ids and relay.node_id not in self._holders:
                 self._query_s = now + _RETRY_INTERVAL_S * self._context.mesh.get_retry_factor()
-                request, traffic_class = MarkerRequest((), None), TrafficClass.REPLICATION
-                self._context.send_message(
-                    now, relay.node_id, request, traffic_class, key="markers"
-                )
+                self._send_page(now, relay.node_id, (), None)
+
+    def _send_page(
+        self, now: float, node_id: int, page: tuple[MarkerRecord, ...], after_key: bytes | None
+    ) -> None:
+        self._context.send_message(
+            now,
+            node_id,
+            MarkerRequest(page, after_key, self._record_set),
+            TrafficClass.REPLICATION,
+            key=self._record_set.name,
+            priority=self._record_set.priority,
+        )
 
     def _merge_records(self, records: Mapping[bytes, MarkerRecord]) -> None:
         for key, record in records.items():
@@ -221,8 +220,7 @@ class MarkerBackup:
             holder.sent_records = {record.key: record for record in page}
             is_failing = holder.after_key is None and now - holder.progress_s > _HOLDER_TIMEOUT_S
             holder.request_s = now + (SUMMARY_INTERVAL_S if is_failing else _RETRY_INTERVAL_S)
-            request, traffic_class = MarkerRequest(page, holder.after_key), TrafficClass.REPLICATION
-            self._context.send_message(now, node_id, request, traffic_class, key="markers")
+            self._send_page(now, node_id, page, holder.after_key)
 
     def _list_copied_records(self, now: float) -> frozenset[MarkerRecord]:
         copy_counts = Counter(

@@ -33,7 +33,7 @@ from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.tablet.view_restorer import ViewRestorer
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
-from tilemesh.protocol.marker_messages import CLOCK_LEAD_KEY, MarkerRecord, MarkerSummary
+from tilemesh.protocol.marker_messages import CLOCK_LEAD_KEY, MarkerRecord, MarkerSummary, RecordSet
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.pose_error import PoseError
@@ -86,7 +86,8 @@ class Tablet(MeshNode):
         self._restorer = ViewRestorer(context, self._directory, self._views)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
-        self.marker_backup = MarkerBackup(context)
+        self._backups = {record_set: MarkerBackup(context, record_set) for record_set in RecordSet}
+        self.marker_backup = self._backups[RecordSet.MARKERS]
         self._pose_acks: dict[int, PoseAck] = {}
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
@@ -125,7 +126,8 @@ class Tablet(MeshNode):
         """Fetch what an earlier boot may have served, and replace that boot's status."""
         for subscription in self._subscriptions.values():
             subscription.start_resync(now)
-        self.marker_backup.start_resync(now)
+        for backup in self._backups.values():
+            backup.start_resync(now)
         status = self._store.status
         self._may_have_old_disk |= (
             status is None or now - status.t > MAX_STATUS_AGE_S or bool(status.unverified_tiles)
@@ -169,7 +171,7 @@ class Tablet(MeshNode):
             case PoseReport():
                 self._pose_acks[source] = self._poses.record_report(now, source, message)
             case MarkerSummary():
-                self.marker_backup.handle_summary(now, source, message)
+                self._backups[message.record_set].handle_summary(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
@@ -194,7 +196,8 @@ class Tablet(MeshNode):
         self._permits.poll(now)
         self._changes.poll(self._store.status.tile_uncertainties if self._store.status else b"")
         self._exchange_records()
-        self.marker_backup.poll(now)
+        for backup in self._backups.values():
+            backup.poll(now)
         self._witness.poll(now)
         self._restorer.poll(now)
         if is_status_due := now >= self._status_s:
@@ -238,10 +241,10 @@ class Tablet(MeshNode):
 
     def _exchange_records(self) -> None:
         """Back up what only the tablet knows, and take what a lost disk knew."""
-        records = dict(self._changes.records)
+        backup, records = self._backups[RecordSet.NODE], dict(self._changes.records)
         if lead_s := self._contacts.clock_lead_s:
             records[CLOCK_LEAD_KEY] = MarkerRecord(CLOCK_LEAD_KEY, lead_s, b"")
-        records = self.marker_backup.exchange_records(records)
+        backup.stored_records, records = records, dict(backup.state.records)
         if record := records.pop(CLOCK_LEAD_KEY, None):
             self._contacts.record_clock_lead(record.version)
         self._changes.merge_records(records.values())
@@ -340,7 +343,10 @@ class Tablet(MeshNode):
                 contacts.floor_silence_s,
                 contacts.priority_visit_s,
                 contacts.tile_visits.tobytes(),
-                max(marker_deadline_s, *(s.get_resync_deadline() for s in subscriptions.values())),
+                max(
+                    *(backup.get_resync_deadline() for backup in self._backups.values()),
+                    *(s.get_resync_deadline() for s in subscriptions.values()),
+                ),
                 bytes(self._poses.radius_codes) if any(self._poses.radius_codes) else b"",
                 self._poses.has_drifted_tiles,
                 unlocated_s=contacts.unlocated_s,
