@@ -162,6 +162,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
 | [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
 | [earlier-run-scored-against-other-colours](earlier-run-scored-against-other-colours.md) | `report` scored an earlier release's run against other colours |
+| [earlier-run-without-report-scored-against-other-flights](earlier-run-without-report-scored-against-other-flights.md) | An earlier release's run without its report is scored against other flights (open) |
 | [earlier-write-reverted-a-later-edit](earlier-write-reverted-a-later-edit.md) | An earlier marker write reverted or deleted a later edit that was confirmed and copied |
 | [elections-outlasted-their-timeouts](elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [epoch-changed-no-tile-for-the-feed](epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |

@@ -1,6 +1,7 @@
 """Mesh runs of the first release, which inferred other bounds and floors, are scored again."""
 
 import tarfile
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -51,6 +52,16 @@ def test_run_with_other_flights_keeps_its_report(extract_run):
 )
 def test_run_with_other_flights_is_scored_again(extract_run):
     check_scores(extract_run("rubble"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its report shows its flights")
+def test_run_without_its_report_is_not_scored_against_other_flights(extract_run):
+    mission = extract_run("rubble")
+    expected_count = mission.report.reference_point_count
+    (mission.directory / "report.json").unlink()
+    with suppress(api.ScenarioError):
+        report = api.evaluate_mission(mission.directory).report
+        assert report.reference_point_count == expected_count
 
 
 def test_run_is_not_scored_against_other_colours(extract_run):
