@@ -11,6 +11,6 @@
 
 A source whose tablet's telemetry is a strict prefix of another's is a backup. The other has seen its writes, so it adds no second marker.
 
-**Cost.** A marker can appear twice, also if one host has deleted it. Of boots that did not overlap, the last is taken even if it had not caught up.
+**Cost.** A marker can appear twice, also if one host has deleted it. Of boots that did not overlap, the last is taken, and [gets the tiles that it lacks](collect-took-a-replacements-smaller-map.md).
 
 **Test.** `tests/cli/test_concurrent_tablets.py`.

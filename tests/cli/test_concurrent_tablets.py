@@ -13,8 +13,12 @@ from tests.runtime.test_collection import END_S, NAME, append_boot
 from tilemesh.nodes.tablet.node import create_map_layout
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.versions import EPOCH_STRIDE
+from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.node_records import select_last_source
 from tilemesh.runtime.records import Counters, Telemetry
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import read_tablet_views
 from tilemesh.viewer import annotations
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.marker_collection import collect_markers
@@ -113,9 +117,51 @@ def test_damage_to_the_markers_of_a_replaced_tablet_is_reported(hosts):
     assert open_markers(output).read_marker_list().is_damaged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only concurrent boots are compared")
-def test_dead_tablet_is_preferred_to_a_later_spare_that_has_not_caught_up(hosts):
+def append_views(directory, *views):
+    with closing(sqlite3.connect(directory.get_database_path("tablet"))) as database, database:
+        for t, tile, version, quality in views:
+            TabletStore(database).append_view(t, tile, version, 0, Quality(quality), b"")
+
+
+def collect_tablet_views(output_directory, *sources):
+    collect_run([source.path for source in sources], output_directory)
+    views = read_tablet_views(RunDirectory(output_directory)).views
+    return [(view.t, view.tile, view.version, view.quality) for view in views]
+
+
+@pytest.fixture
+def replaced_tablet(hosts):
+    """Tile 0 ends at version 20 on the dead tablet, and at 5 on its later replacement."""
     _, old, spare = hosts
     write_boot(old, "tablet", 1, {t: min(t, 20) for t in range(0, 30, 2)})
     write_boot(spare, "tablet", 2, {40: 0, 42: 1, 44: 5})
-    assert select_last_source([old, spare], "tablet") is old
+    return old, spare
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_each_tile_is_taken_from_the_tablet_with_its_newest_view(replaced_tablet, tmp_path, step):
+    old, spare = replaced_tablet
+    kept_views = [(5, 1, 2, 1), (6, 2, 4, 2), (9, 1, 3, 1)]
+    append_views(old, *kept_views, (10, 3, 7, 2), (11, 4, 9, 2), (12, 5, 6, 1))
+    new_views = [(42, 3, 8, 1), (43, 4, EPOCH_STRIDE + 2, 1), (44, 5, 6, 1)]
+    append_views(spare, (41, 2, 4, 1), *new_views)
+    views = collect_tablet_views(tmp_path / "collected", *(old, spare)[::step])
+    assert views == [(1, 0, 20, 0), *kept_views, *new_views]
+
+
+@pytest.mark.parametrize("is_last", [False, True])
+def test_collection_does_not_hide_a_damaged_view(replaced_tablet, tmp_path, is_last, caplog):
+    append_views(source := replaced_tablet[is_last], (45, 1, 3, 1))
+    with closing(sqlite3.connect(source.get_database_path("tablet"))) as database, database:
+        database.execute("UPDATE views SET digest = 1 WHERE tile = 1")
+    views = collect_tablet_views(tmp_path / "collected", *replaced_tablet)
+    assert views == [(1, 0, 5 if is_last else 20, 0)]
+    assert ("Export from that source" in caplog.text) == is_last
+
+
+def test_views_of_another_mission_are_not_collected(replaced_tablet, tmp_path):
+    old, spare = replaced_tablet
+    with closing(sqlite3.connect(old.get_database_path("tablet"))) as database, database:
+        store = TabletStore(database)
+        store.initialize(msgspec.structs.replace(store.read_layout(), mission_id="other"))
+    assert collect_tablet_views(tmp_path / "collected", old, spare) == [(1, 0, 5, 0)]

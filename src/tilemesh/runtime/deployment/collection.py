@@ -21,6 +21,7 @@ from tilemesh.runtime.deployment.node_records import (
     read_boot_times,
     select_last_source,
 )
+from tilemesh.runtime.deployment.view_collection import collect_views
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import get_quarantine_path, read_damaged_tail
 from tilemesh.runtime.node_files import check_marker_file
@@ -54,9 +55,10 @@ def collect_run(
     """Create `output_directory` from the sources, which stay unchanged and may be in any order.
 
     A node may appear in several sources if its host was replaced or restored. Its files then hold
-    the records of all of them, and its disk is that of the last. A site whose nodes all used the
-    hardware API has no record. `complete_run` may add to the staging directory, so that an
-    interruption leaves no run without those additions.
+    the records of all of them, and its disk is that of the last. The tablet's also gets each tile
+    of which another source has a newer view. A site whose nodes all used the hardware API has no
+    record. `complete_run` may add to the staging directory, so that an interruption leaves no run
+    without those additions.
     """
     sources = [RunDirectory(path) for path in source_paths]
     plan, scenario = sources[0].read_plan(), sources[0].read_scenario()
@@ -74,6 +76,7 @@ def collect_run(
             staging.create(scenario, plan)
             for node_id in range(plan.drone_count + 1):
                 _collect_node(plan.get_node_name(node_id), sources, staging)
+            collect_views(sources, staging)
             if results or scenario.building.kind != "site":
                 staging.write_run(record := _create_record(staging, plan, results))
             complete_run(staging.path)
