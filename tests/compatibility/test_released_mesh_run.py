@@ -54,7 +54,6 @@ def test_run_with_other_flights_is_scored_again(extract_run):
     check_scores(extract_run("rubble"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its report shows its flights")
 def test_run_without_its_report_is_not_scored_against_other_flights(extract_run):
     mission = extract_run("rubble")
     expected_count = mission.report.reference_point_count
@@ -62,6 +61,20 @@ def test_run_without_its_report_is_not_scored_against_other_flights(extract_run)
     with suppress(api.ScenarioError):
         report = api.evaluate_mission(mission.directory).report
         assert report.reference_point_count == expected_count
+
+
+@pytest.mark.parametrize("name", ["mesh", "rubble"])
+def test_reference_points_replace_a_missing_report(extract_run, name):
+    """The archives omit `reference.ply`, which each release writes with the report."""
+    mission = extract_run(name)
+    count = mission.report.reference_point_count
+    (mission.directory / "report.json").unlink()
+    trimesh.PointCloud([(0, 0, 0)] * count).export(mission.directory / "reference.ply")
+    if name == "mesh":
+        assert api.evaluate_mission(mission.directory).report.reference_point_count == count
+    else:
+        with pytest.raises(api.ScenarioError, match="plans other flights"):
+            api.evaluate_mission(mission.directory)
 
 
 def test_run_is_not_scored_against_other_colours(extract_run):

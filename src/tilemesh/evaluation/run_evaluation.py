@@ -1,6 +1,7 @@
 """Evaluates a finished run directory, and writes its result files."""
 
 import math
+import re
 import sqlite3
 from pathlib import Path
 from typing import Final
@@ -35,6 +36,8 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.real_site import check_has_model
 
 SCORES_NAME: Final = "scores.jsonl"
+_REFERENCE_NAME: Final = "reference.ply"
+_VERTEX_COUNT: Final = re.compile(rb"\nelement vertex (\d+)\n")
 _REFERENCE_TOLERANCE: Final = 0.0005
 
 
@@ -91,15 +94,31 @@ def read_report(directory: RunDirectory) -> Report:
 
 def _check_reference(truth: GroundTruth, directory: RunDirectory) -> None:
     """Releases plan other flights through some meshes, also with the same grid and stations."""
-    if truth.world.scenario.building.kind != "mesh" or directory.read_run().building_digest:
+    run = directory.read_run()
+    if truth.world.scenario.building.kind != "mesh" or run.building_digest:
         return
-    if (directory.path / REPORT_NAME).exists():
-        count, stored_count = len(truth.reference), read_report(directory).reference_point_count
-        if not math.isclose(count, stored_count, rel_tol=_REFERENCE_TOLERANCE):
+    count, stored_count = len(truth.reference), _read_reference_count(directory)
+    if stored_count is None:
+        if run.station_checksum_m is None:  # Only the first release lacks it.
             raise ScenarioError(
-                f"this release plans other flights than {directory.path} flew: they see {count:,} "
-                f"points, not {stored_count:,}. Use its stored report, or the release that flew it"
+                f"{directory.path} has neither {REPORT_NAME} nor {_REFERENCE_NAME}, and the first "
+                "release stored no other evidence of its flights. Restore one of them, or run "
+                "`report` of that release first"
             )
+    elif not math.isclose(count, stored_count, rel_tol=_REFERENCE_TOLERANCE):
+        raise ScenarioError(
+            f"this release plans other flights than {directory.path} flew: they see {count:,} "
+            f"points, not {stored_count:,}. Use its stored report, or the release that flew it"
+        )
+
+
+def _read_reference_count(directory: RunDirectory) -> int | None:
+    """Return the count of reference points at the last scoring, if a result file has it."""
+    if (directory.path / REPORT_NAME).exists():
+        return read_report(directory).reference_point_count
+    path = directory.path / _REFERENCE_NAME
+    match = _VERTEX_COUNT.search(path.read_bytes()) if path.exists() else None
+    return int(match[1]) if match else None
 
 
 def list_outages(plan: MissionPlan, run: RunRecord) -> list[Outage]:
@@ -121,7 +140,7 @@ def _write_truth(truth: GroundTruth, output_directory: Path) -> None:
         TRUTH_NAME: trimesh.Trimesh(
             building.vertices, building.faces, face_colors=face_colors, process=False
         ),
-        "reference.ply": trimesh.PointCloud(reference.positions, reference.colors),  # type: ignore[no-untyped-call]
+        _REFERENCE_NAME: trimesh.PointCloud(reference.positions, reference.colors),  # type: ignore[no-untyped-call]
     }
     for name, mesh in meshes.items():
         replace_file(output_directory / name, mesh.export(None, "ply"))  # type: ignore[no-untyped-call]
