@@ -13,6 +13,7 @@ showed that several bench tests made `run_node` return at once. A node that has 
 
 **Cost.** A node whose clock a restart has reset runs on after the others, for as long as the clock has lost. Its battery still ends its flight.
 
-**Not changed.** The node keeps its offset, since the records of a bench test cannot be told from those before such a restart.
+**Not changed.** The node keeps its offset, since the records of a bench test cannot be told from those before such a restart,
+unless [they are older than the mission's length](bench-test-passed-for-a-restart.md).
 
 **Test.** `tests/cli/test_hardware_restarts.py`, which failed before.

@@ -79,6 +79,8 @@ __all__ = [
 
 _MIN_CLOCK_STEP_S: Final = 2.0
 """A driver's time that gains this much on the wall clock at once has been corrected."""
+_MAX_OVERRUN_S: Final = 60.0
+"""Records that are older than the mission's length by this much are from another launch."""
 _logger = logging.getLogger(__name__)
 
 
@@ -203,6 +205,7 @@ def run_node(
     with ExitStack() as stack:
         stack.enter_context(lock_node_files(files, plan, (node_id,)))
         _check_unfinished(files, name, end_s)
+        _check_same_launch(files, name, end_s, hardware.get_time())
         if disk := open_node_disk(files, plan, node_id, use_fsync=True):
             stack.enter_context(closing(disk))
         host = _HardwareHost(files, node_id, disk, hardware)
@@ -236,6 +239,22 @@ def _check_unfinished(files: RunDirectory, name: str, end_s: float) -> None:
             f"{name} has already flown this mission to its end at {end_s:.0f} s; plan a new one. "
             f"If it ended early because its clock was fast, move {files.get_telemetry_path(name)} "
             "elsewhere, and start again"
+        )
+
+
+def _check_same_launch(files: RunDirectory, name: str, end_s: float, driver_s: float) -> None:
+    """Refuse a start that both clocks place outside the flight of the node's records.
+
+    Either alone may be wrong after a restart: the driver's can be reset, and the system's be set.
+    """
+    path, record_s = files.get_telemetry_path(name), read_min_time(files, [name])
+    if not path.exists() or not record_s or driver_s >= record_s:
+        return
+    if (idle_s := time.time() - path.stat().st_mtime) > end_s + _MAX_OVERRUN_S:
+        raise ScenarioError(
+            f"{name} has records of an earlier launch, such as a bench test: they end at "
+            f"{record_s:.0f} s and are {idle_s:.0f} s old, but get_time() is {driver_s:.0f} s. "
+            f"Plan a new mission. If both clocks are wrong instead, touch {path}, and start again"
         )
 
 

@@ -1,5 +1,8 @@
 """`run_node` with a corrected clock, and from a directory that has been used or is in use."""
 
+import os
+import time
+
 import pytest
 
 from tests.cli.test_driver_readings import FRAME, ScriptedDriver, directory  # noqa: F401
@@ -88,6 +91,24 @@ def test_bench_test_leaves_no_clock_offset(directory):  # noqa: F811
         run_node(directory.path, "scout-004", InterruptedDriver())
     run_node(directory.path, "scout-004", driver := ScriptedDriver(t=-1.0))
     assert directory.read_final_telemetry("scout-004")[-1].t == pytest.approx(driver.t, abs=1)
+
+
+@pytest.mark.parametrize("name", ["tablet", "replica-001", "scout-004"])
+@pytest.mark.parametrize(
+    ("age_s", "driver_s", "is_refused"),
+    [(3600, -1, True), (3600, 3, True), (3600, 8, False), (30, 0, False), (-3600, 0, False)],
+)
+def test_launch_long_after_a_bench_test_is_refused(directory, name, age_s, driver_s, is_refused):  # noqa: F811
+    with pytest.raises(KeyboardInterrupt):
+        run_node(directory.path, name, InterruptedDriver())
+    path, driver = directory.get_telemetry_path(name), ScriptedDriver(t=float(driver_s))
+    os.utime(path, (time.time() - age_s,) * 2)
+    if is_refused:
+        with pytest.raises(ScenarioError, match="records of an earlier launch"):
+            run_node(directory.path, name, driver)
+        path.touch()
+    run_node(directory.path, name, driver)
+    assert driver.t >= 10
 
 
 def interrupt_twice(directory):  # noqa: F811
