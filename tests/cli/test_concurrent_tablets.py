@@ -56,6 +56,8 @@ def test_uncopied_edit_stays_unless_the_other_host_has_seen_it(hosts, is_backup,
     marker = open_markers(old).add_marker(1, 0, (1, 1, 0), "victim", "first")
     copy_tablet(old, new)
     open_markers(old).update_marker(marker.id, text="old")
+    if is_backup:
+        copy_tablet(old, new)
     open_markers(new).reserve_numbers(10)
     open_markers(new).update_marker(marker.id, text="new")
     if is_deleted:

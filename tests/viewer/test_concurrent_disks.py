@@ -1,5 +1,6 @@
 """A tablet confirms marker writes before it has the records that another disk has written."""
 
+import random
 import shutil
 
 import pytest
@@ -35,7 +36,9 @@ def merge_stores(source, destination):
 @pytest.mark.parametrize("boot_s", [200, 40], ids=["correct_clock", "slow_clock"])
 @pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize("texts", [["urgent"], []], ids=["edit", "deletion"])
-def test_write_during_a_resync_replaces_the_earlier_ones(stores, boot_s, is_deleted, texts):
+def test_write_during_a_resync_stays_beside_an_edit_that_it_has_not_seen(
+    stores, boot_s, is_deleted, texts
+):
     first, second = stores
     if is_deleted:
         first.delete_marker(1)
@@ -46,7 +49,8 @@ def test_write_during_a_resync_replaces_the_earlier_ones(stores, boot_s, is_dele
     else:
         second.delete_marker(1)
     second.reserve_numbers(210, is_boot=False)
-    assert merge_stores(first, second) == texts
+    assert merge_stores(first, second) == texts + ["safe"] * (not is_deleted)
+    assert [marker.text for marker in second.read_markers() if marker.id == 1] == texts
     merge_stores(second, first)
     assert first.read_markers() == second.read_markers()
 
@@ -70,7 +74,9 @@ def test_edits_of_unknown_order_are_both_kept(stores):
 
 def test_uncopied_edit_of_a_restored_disk_stays_superseded(stores):
     first, second = stores
-    second.update_marker(1, text="earlier")
+    first.update_marker(1, text="earlier")
+    shutil.copy(first.directory / DATABASE_NAME, second.directory)
+    AnnotationStore(first.directory).update_marker(1, text="safe")
     second.reserve_numbers(100)
     assert merge_stores(first, second) == ["safe"]
 
@@ -80,7 +86,8 @@ def test_copied_edit_is_not_applied_again(stores):
     second.reserve_numbers(40)
     second.update_marker(1, text="earlier")
     record_copies(second)
-    assert merge_stores(first, second) == ["safe"]
+    second.reserve_numbers(210, is_boot=False)
+    assert merge_stores(first, second) == ["safe", "earlier"]
 
 
 def test_resumed_server_waits_for_its_node(run_directory):
@@ -125,3 +132,47 @@ def test_write_during_an_earlier_boots_resync_does_not_replace_a_later_edit(stor
     record_copies(first)
     second.reserve_numbers(200)
     assert merge_stores(first, second) == ["urgent", *texts]
+
+
+def test_tablets_issue_distinct_ids_after_a_merge(stores):
+    first, second = stores
+    first.add_marker(70, 0, (4, 8, 0), "note", "spare in service")
+    merge_stores(first, second)
+    ids = [store.add_marker(80, 0, (5, 8, 0), "victim", "").id for store in stores]
+    assert ids[0] != ids[1]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_disks_converge_on_each_text_that_no_writer_replaced(tmp_path, seed):
+    generator, directories = random.Random(seed), [tmp_path / name for name in "abc"]
+    for directory in directories:
+        directory.mkdir()
+    stores, expected_texts = list(map(AnnotationStore, directories)), set()
+    for step in range(1, 60):
+        index, text = generator.randrange(3), f"<{step}>"
+        store, markers = stores[index], stores[index].read_markers()
+        action = generator.choice(
+            ["add", "edit", "edit", "edit", "delete", "merge", "merge", "boot"]
+        )
+        if action == "boot" or step < 4:
+            stores[index] = AnnotationStore(directories[index])
+            stores[index].reserve_numbers(step)
+        elif action == "merge":
+            merge_stores(generator.choice(stores), store)
+        elif action == "add" or not markers:
+            store.add_marker(step, 0, (1, 1, 0), "victim", text)
+            expected_texts.add(text)
+        else:
+            marker = generator.choice(markers)
+            expected_texts.discard(marker.text)
+            if action == "delete":
+                store.delete_marker(marker.id)
+            else:
+                store.update_marker(marker.id, text=text)
+                expected_texts.add(text)
+    for source, destination in 3 * [(a, b) for a in stores for b in stores if a is not b]:
+        merge_stores(source, destination)
+    markers = stores[0].read_markers()
+    assert markers == stores[1].read_markers() == stores[2].read_markers()
+    assert len({marker.id for marker in markers}) == len(markers)
+    assert {marker.text for marker in markers} >= expected_texts

@@ -41,7 +41,7 @@ class MarkerSwarm(Swarm):
             backup = self.get_node(TABLET_ID).marker_backup
             records, copied_records = backup.state
             backup.stored_records = self.store.read_records()
-            self.store.merge_records(records.values(), copied_records)
+            self.store.merge_records([*records.values(), *backup.received_records], copied_records)
             if is_done():
                 return
             assert self.now < end_s
@@ -84,6 +84,30 @@ def test_markers_edits_and_deletions_outlast_the_tablets_disk(swarm, tmp_path, i
     swarm.replace_tablet_disk(earlier_path if is_rollback else None)
     assert swarm.store.read_markers() != expected
     swarm.exchange_until(lambda: swarm.store.read_markers() == expected)
+
+
+@pytest.mark.parametrize("is_retry", [False, True])
+def test_write_that_only_replicas_hold_survives_a_concurrent_one(swarm, tmp_path, is_retry):
+    """The first disk returns with a record that supersedes the copied one of a dead spare."""
+    marker = swarm.add_marker("knocking")
+    swarm.wait_for_copies()
+    (tmp_path / "first").mkdir()
+    first_path = shutil.copy(swarm.path, tmp_path / "first")
+    first = AnnotationStore(tmp_path / "first", swarm.plan.mission_id)
+    swarm.replace_tablet_disk()
+    swarm.exchange_for(30)
+    if is_retry:
+        first.add_marker(5, 0, marker.position, "victim", "nobody", "draft")
+        swarm.add_marker("three trapped", "draft")
+    else:
+        first.reserve_numbers(swarm.now)
+        first.update_marker(marker.id, text="nobody")
+        swarm.store.update_marker(marker.id, text="three trapped")
+    swarm.wait_for_copies()
+    swarm.replace_tablet_disk(first_path)
+    swarm.exchange_for(30)
+    texts = sorted(marker.text for marker in swarm.store.read_markers())
+    assert texts == ["knocking"] * is_retry + ["nobody", "three trapped"]
 
 
 def test_marker_counts_as_uncopied_while_no_replica_is_in_reach(swarm):

@@ -47,22 +47,20 @@ class Settings(msgspec.Struct):
     recovery_ids: list[int] = []
     min_id: int = 0
     min_revision: int = 0
-    """Every new id and revision exceeds these."""
+    """Every new id and revision exceeds these. Another disk's records do not raise them."""
     copied_revisions: dict[int, int] = {}
     """By marker id, the revision that a replica holds."""
     id_aliases: dict[int, bytes] = {}
     """The key of each id that a retry has got on another disk, and that a merge has replaced."""
     is_resyncing: bool = False
     """The tablet has restarted or resumed, and replicas may hold records that it lacks."""
-    uncopied_writes: dict[bytes, bool] = {}
-    """By key, the edits and deletions without copies: whether they were made while resyncing."""
     recent_write_keys: set[bytes] = set()
-    """Of the writes while resyncing that no boot or pause has followed."""
+    """Of the uncopied writes while resyncing that no boot or pause has followed."""
 
 
 class Content(NamedTuple):
     records: dict[bytes, MarkerRecord]
-    """By key. `data` is the MessagePack array of a marker's fields, or of its id if deleted."""
+    """By key, in the encoding of `marker_records`."""
     settings: Settings
     needs_repair: bool = False
 

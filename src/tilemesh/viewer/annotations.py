@@ -1,42 +1,39 @@
 """The operator's markers, priority region and recoveries. A write is on disk when it returns."""
 
 import dataclasses
+import itertools
 import math
 import secrets
 import uuid
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Iterable, Set
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Final, Literal, NamedTuple
+from typing import Any, Final, NamedTuple
 
 import msgspec
-import numpy as np
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.marker_messages import MarkerRecord
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
 from tilemesh.viewer.annotation_file import AnnotationFile, Content, derive_key
+from tilemesh.viewer.marker_records import (
+    Marker,
+    MarkerKind,
+    decode_history,
+    decode_id,
+    decode_marker,
+    encode_creation,
+    encode_revision,
+    extend_history,
+    get_marker_content,
+    includes_write,
+)
 
 MAX_MARKER_COUNT: Final = 1000
 DATABASE_NAME: Final = ANNOTATIONS_NAME
 _NUMBERS_PER_S: Final = 100
 """Ids and revisions that are reserved for each mission second before a start of the tablet."""
-
-MarkerKind = Literal["victim", "hazard", "note"]
-
-
-@dataclass(frozen=True)
-class Marker:
-    id: int
-    """Never reused, so that a number on a printed plan keeps its meaning."""
-    t: float
-    floor: int
-    position: Vector
-    kind: MarkerKind
-    text: str
-    revision: int = 1
-    """Increases with every change."""
 
 
 class MarkerList(NamedTuple):
@@ -79,6 +76,7 @@ class AnnotationStore:
         """Every method raises `ForeignDataError` if the file is not of `mission_id`."""
         self.directory = tablet_directory
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
+        self._writer_id = secrets.randbits(32)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
 
     def read_markers(self) -> list[Marker]:
@@ -103,15 +101,14 @@ class AnnotationStore:
         key = derive_key(idempotency_key or secrets.token_hex())
         with self._file.edit_content() as content:
             if record := content.records.get(key):
-                if marker := _decode_marker(record):
+                if marker := decode_marker(record):
                     return marker
-                raise DeletedMarkerError(f"marker {_decode_id(record)} has been deleted")
+                raise DeletedMarkerError(f"marker {decode_id(record)} has been deleted")
             if len(_list_markers(content.records.values())) >= MAX_MARKER_COUNT:
                 raise ValueError(f"the limit of {MAX_MARKER_COUNT} markers is reached")
             revision = content.settings.min_revision + 1
-            marker = Marker(_get_next_id(content), t, floor, position, kind, text, revision)
-            # With version 0, a retry on a wiped tablet loses against every earlier record.
-            content.records[key] = _encode_record(key, 0, dataclasses.astuple(marker))
+            marker = Marker(_issue_id(content), t, floor, position, kind, text, revision)
+            content.records[key] = encode_creation(key, marker)
         return marker
 
     def update_marker(self, marker_id: int, revision: int | None = None, **changes: Any) -> bool:
@@ -124,20 +121,18 @@ class AnnotationStore:
     def reserve_numbers(self, start_s: float, *, is_boot: bool = True) -> None:
         """Begin a resync, and skip the numbers that another disk may have issued before `start_s`.
 
-        At a boot, the file may be an old copy, whose uncopied writes have been superseded since.
-        Otherwise the clock has skipped, and the recent writes get revisions of the corrected time.
+        Unless `is_boot`, the clock has skipped, and recent writes get revisions of the new time.
         """
         if (number := math.ceil(start_s * _NUMBERS_PER_S)) > 0:
             with self._file.edit_content() as content:
                 settings = content.settings
                 settings.min_id = max(settings.min_id, number)
                 settings.min_revision = max(settings.min_revision, number)
-                settings.is_resyncing, writes = True, settings.uncopied_writes
-                settings.uncopied_writes = {k: v for k, v in writes.items() if v or not is_boot}
+                settings.is_resyncing = True
                 if is_boot:
                     settings.recent_write_keys = set()
-                for key in settings.recent_write_keys & writes.keys() & content.records.keys():
-                    _renew_revision(content, content.records[key])
+                for key in settings.recent_write_keys & content.records.keys():
+                    _rewrite_record(content, content.records[key], decode_id(content.records[key]))
 
     def record_pause(self) -> None:
         """Another host may have written meanwhile, so no earlier write counts as the latest."""
@@ -155,27 +150,24 @@ class AnnotationStore:
     def merge_records(
         self, records: Iterable[MarkerRecord], copied_records: Set[MarkerRecord]
     ) -> None:
-        """Store what the swarm's `records` add, and which records are on replicas."""
+        """Store what `records` add, and which records are on replicas.
+
+        Of two disks' concurrent edits of one marker, the lower revision becomes a second marker.
+        """
         records, content = list(records), self._file.read_content()
         if _merge_content(content, records, copied_records) or content.needs_repair:
             with self._file.edit_content() as content:
                 _merge_content(content, records, copied_records)
 
-    def read_uncopied_edits(self) -> list[Marker]:
-        """Return the markers whose last edit another disk may not have seen."""
-        records, settings, _ = self._file.read_content()
-        return _list_markers(records[key] for key in records.keys() & settings.uncopied_writes)
-
     def add_missing_markers(self, markers: Iterable[Marker]) -> None:
         """Add, with a new id, each of `markers` whose position, kind and text no marker has."""
-        missing_markers = {_get_marker_content(marker): marker for marker in markers}
+        missing_markers = {get_marker_content(marker): marker for marker in markers}
         for marker in self.read_markers():
-            missing_markers.pop(_get_marker_content(marker), None)
+            missing_markers.pop(get_marker_content(marker), None)
         if missing_markers:
             with self._file.edit_content() as content:
                 for marker in missing_markers.values():
-                    key = derive_key(secrets.token_hex())
-                    _write_revision(content, key, marker, {"id": _get_next_id(content)})
+                    _add_copy(content, derive_key(secrets.token_hex()), marker)
 
     def read_priority_region(self) -> PriorityRegion | None:
         record = self.read_priority_record()
@@ -203,19 +195,24 @@ class AnnotationStore:
         """Delete it if `changes` is None. Raises RevisionConflictError for another `revision`."""
         with self._file.edit_content() as content:
             settings = content.settings
-            ids = {_decode_id(record) for record in content.records.values()}
+            ids = {decode_id(record) for record in content.records.values()}
             alias_record = content.records.get(settings.id_aliases.get(marker_id, b""))
             if alias_record and marker_id not in ids:
-                marker_id = _decode_id(alias_record)
+                marker_id = decode_id(alias_record)
             for key, record in content.records.items():
-                if (marker := _decode_marker(record)) and marker.id == marker_id:
+                if (marker := decode_marker(record)) and marker.id == marker_id:
                     if revision is not None and revision != marker.revision:
                         earlier = (m for m in self._replaced_markers if m.id == marker_id)
                         texts = [m.text for m in earlier if m.revision > revision]
                         raise RevisionConflictError(marker, revision, texts)
                     self._replaced_markers.append(marker)
-                    _write_revision(content, key, marker, changes)
-                    settings.uncopied_writes[key] = settings.is_resyncing
+                    revision = _get_next_revision(content, key)
+                    content.records[key] = encode_revision(
+                        key,
+                        revision,
+                        marker_id if changes is None else dataclasses.replace(marker, **changes),
+                        extend_history(record, self._writer_id, revision),
+                    )
                     if settings.is_resyncing:
                         settings.recent_write_keys.add(key)
                     return True
@@ -227,105 +224,101 @@ class AnnotationStore:
         return False
 
 
-def _encode_record(key: bytes, version: int, fields: tuple[Any, ...]) -> MarkerRecord:
-    return MarkerRecord(key, version, msgspec.msgpack.encode(fields, enc_hook=np.generic.item))
-
-
-def _decode_id(record: MarkerRecord) -> int:
-    return int(msgspec.msgpack.decode(record.data)[0])
-
-
-def _decode_marker(record: MarkerRecord) -> Marker | None:
-    """Return None for a tombstone."""
-    marker_id, *fields = msgspec.msgpack.decode(record.data)
-    if not fields:
-        return None
-    t, floor, position, kind, text, revision = fields
-    return Marker(marker_id, t, floor, tuple(position), kind, text, revision)
-
-
 def _list_markers(records: Iterable[MarkerRecord]) -> list[Marker]:
-    return sorted(filter(None, map(_decode_marker, records)), key=lambda marker: marker.id)
+    return sorted(filter(None, map(decode_marker, records)), key=lambda marker: marker.id)
 
 
-def _get_marker_content(marker: Marker) -> tuple[int, Vector, MarkerKind, str]:
-    return marker.floor, marker.position, marker.kind, marker.text
+def _issue_id(content: Content) -> int:
+    """Continue this disk's own range, since another disk may still issue from its range."""
+    settings = content.settings
+    used_ids = {*map(decode_id, content.records.values()), *settings.id_aliases}
+    settings.min_id = next(n for n in itertools.count(settings.min_id + 1) if n not in used_ids)
+    return settings.min_id
 
 
-def _get_next_id(content: Content) -> int:
-    return max([content.settings.min_id, *map(_decode_id, content.records.values())]) + 1
+def _get_next_revision(content: Content, key: bytes) -> int:
+    record = content.records[key]
+    revision = marker.revision if (marker := decode_marker(record)) else record.version
+    return max(revision, content.settings.min_revision) + 1
 
 
-def _write_revision(
-    content: Content, key: bytes, marker: Marker, changes: dict[str, Any] | None
-) -> None:
-    revision = max(marker.revision, content.settings.min_revision) + 1
-    fields = dataclasses.astuple(dataclasses.replace(marker, **changes or {}, revision=revision))
-    content.records[key] = _encode_record(key, revision, fields[:1] if changes is None else fields)
+def _rewrite_record(content: Content, record: MarkerRecord, marker_id: int) -> None:
+    """Store the content and history of `record` above the current revision of its key."""
+    marker = decode_marker(record)
+    content.records[record.key] = encode_revision(
+        record.key,
+        _get_next_revision(content, record.key),
+        dataclasses.replace(marker, id=marker_id) if marker else marker_id,
+        decode_history(record),
+    )
 
 
-def _renew_revision(content: Content, record: MarkerRecord) -> None:
-    if marker := _decode_marker(record):
-        _write_revision(content, record.key, marker, {})
+def _add_copy(content: Content, key: bytes, marker: Marker) -> None:
+    copy = dataclasses.replace(
+        marker, id=_issue_id(content), revision=content.settings.min_revision + 1
+    )
+    content.records[key] = encode_creation(key, copy)
+
+
+def _keep_write(content: Content, loser: MarkerRecord) -> None:
+    """Keep what the superseded record `loser` says, unless its key's record was based on it."""
+    winner = content.records[loser.key]
+    if includes_write(winner, loser) or not (history := decode_history(winner)):
+        return
+    marker, winning_marker = decode_marker(loser), decode_marker(winner)
+    if includes_write(loser, winner):  # `winner` is only a renumbering.
+        _rewrite_record(content, loser, decode_id(winner))
+        return
+    key = derive_key(f"\n{loser.key.hex()} {decode_history(loser)[-1]}")
+    if marker is None or key in content.records:
+        return
+    if winning_marker and get_marker_content(winning_marker) == get_marker_content(marker):
+        return
+    if winning_marker and winner.version == 0 and winning_marker.text in marker.text:
+        # A retry on another disk has only added text, which counts as an edit.
+        retry = encode_revision(loser.key, 0, marker, history + decode_history(loser))
+        _rewrite_record(content, retry, winning_marker.id)
     else:
-        version = max(record.version, content.settings.min_revision) + 1
-        content.records[record.key] = MarkerRecord(record.key, version, record.data)
-
-
-def _keep_write(content: Content, remote: MarkerRecord, own: MarkerRecord) -> None:
-    """Keep the uncopied write `own`, which `remote` from another disk has just superseded.
-
-    Their order is unknown, so both contents stay, each as a marker.
-    """
-    marker, remote_marker = _decode_marker(own), _decode_marker(remote)
-    del content.settings.uncopied_writes[own.key]
-    if marker and dataclasses.replace(marker, revision=remote.version) != remote_marker:
-        key = derive_key(secrets.token_hex())
-        _write_revision(content, key, marker, {"id": _get_next_id(content)})
-
-
-def _apply_retry(content: Content, original: MarkerRecord, retry: MarkerRecord) -> None:
-    """A retry that a wiped tablet has saved with other content counts as an edit."""
-    first, second = _decode_marker(original), _decode_marker(retry)
-    changes = {name: getattr(second, name) for name in ("floor", "position", "kind", "text")}
-    if first and dataclasses.replace(first, **changes) != first:
-        _write_revision(content, original.key, first, changes)
+        _add_copy(content, key, marker)
 
 
 def _merge_content(
     content: Content, records: list[MarkerRecord], copied_records: Set[MarkerRecord]
 ) -> bool:
     """Return whether `content` has changed."""
-    newer_records = {r.key: r for r in records if r.supersedes(content.records.get(r.key))}
-    keys = {_decode_id(record): key for key, record in content.records.items()}
-    content.settings.min_id = _get_next_id(content) - 1  # A superseded retry takes its id along.
-    own_records = dict(content.records)
+    settings, own_records = content.settings, dict(content.records)
+    previous_settings = msgspec.structs.astuple(settings)
+    for record in records:
+        if record.supersedes(content.records.get(record.key)):
+            content.records[record.key] = record
+    losers = {r for r in (*own_records.values(), *records) if r != content.records[r.key]}
     aliases = {
-        marker_id: record.key
-        for record in records
-        if (own := own_records.get(record.key, record)) != record
-        and len(ids := {_decode_id(own), _decode_id(record)}) > 1
-        for marker_id in ids - content.settings.id_aliases.keys()
+        marker_id: loser.key
+        for loser in losers
+        if len(ids := {decode_id(loser), decode_id(content.records[loser.key])}) > 1
+        for marker_id in ids
     }
-    content.settings.id_aliases = content.settings.id_aliases | aliases
-    content.records.update(newer_records)
-    for key, record in newer_records.items():
-        if record.version == 0 and key in own_records:
-            _apply_retry(content, record, own_records[key])
-        elif key in content.settings.uncopied_writes and key in own_records:
-            _keep_write(content, record, own_records[key])
+    settings.id_aliases = aliases | settings.id_aliases
+    keys = {decode_id(record): key for key, record in own_records.items()}
+    for key, record in list(content.records.items()):
         # Two markers share an id only if `_NUMBERS_PER_S` was exceeded, or the clock went back.
-        if (marker := _decode_marker(content.records[key])) and keys.setdefault(
-            marker.id, key
-        ) != key:
-            _write_revision(content, key, marker, {"id": _get_next_id(content)})
+        marker = decode_marker(record) if record != own_records.get(key) else None
+        if marker and keys.setdefault(marker.id, key) != key:
+            _rewrite_record(content, record, _issue_id(content))
+    for loser in _list_latest_writes(losers):
+        _keep_write(content, loser)
     copied_markers = _list_markers(filter(copied_records.__contains__, content.records.values()))
-    previous_revisions = content.settings.copied_revisions
-    content.settings.copied_revisions = {marker.id: marker.revision for marker in copied_markers}
-    writes = content.settings.uncopied_writes
-    copied_keys = [key for key in writes if content.records.get(key) in copied_records]
-    for key in copied_keys:
-        del writes[key]
-    content.settings.recent_write_keys &= writes.keys()
-    has_new_copies = content.settings.copied_revisions != previous_revisions
-    return bool(newer_records or copied_keys or aliases) or has_new_copies
+    settings.copied_revisions = {marker.id: marker.revision for marker in copied_markers}
+    settings.recent_write_keys = {
+        key for key in settings.recent_write_keys if content.records.get(key) not in copied_records
+    }
+    return content.records != own_records or msgspec.structs.astuple(settings) != previous_settings
+
+
+def _list_latest_writes(records: Set[MarkerRecord]) -> list[MarkerRecord]:
+    """Return those of `records` that no later one of their key includes."""
+    latest_records: defaultdict[bytes, list[MarkerRecord]] = defaultdict(list)
+    for record in sorted(records, key=lambda r: (-r.version, r.data)):
+        if not any(includes_write(later, record) for later in latest_records[record.key]):
+            latest_records[record.key].append(record)
+    return list(itertools.chain.from_iterable(latest_records.values()))

@@ -5,9 +5,11 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Final
 
+from tilemesh.protocol.marker_messages import MarkerRecord
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.runtime.tablet_views import TABLET_NAME
-from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore, Marker
+from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
+from tilemesh.viewer.marker_records import Marker
 
 _FIRST_KEYED_PLAN_VERSION: Final = 4
 """Earlier releases have no tombstones, and each of their disks issues the same marker ids."""
@@ -19,19 +21,21 @@ def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> Non
     mission_id = output.read_plan().mission_id
     store = AnnotationStore(output.get_node_directory(TABLET_NAME), mission_id)
     telemetry = [read_complete_lines(source.get_telemetry_path(TABLET_NAME)) for source in sources]
+    records: list[MarkerRecord] = []
     unordered_markers: list[Marker] = []
     for source, lines in zip(sources, telemetry, strict=True):
         source_store = AnnotationStore(source.get_node_directory(TABLET_NAME), mission_id)
         has_keys = source.read_plan_version() >= _FIRST_KEYED_PLAN_VERSION
         if has_keys:
-            _merge_records(source_store, store)
+            records += source_store.read_records().values()
         # Another source continues a backup's records, and so has seen all its writes.
         if not any(len(other) > len(lines) and other[: len(lines)] == lines for other in telemetry):
-            unordered_markers += (
-                source_store.read_uncopied_edits() if has_keys else source_store.read_markers()
-            )
+            if not has_keys:
+                unordered_markers += source_store.read_markers()
             if source_store.read_marker_list().is_damaged:
                 _keep_damaged_file(source_store.directory, store.directory)
+    if not (known_records := set(store.read_records().values())).issuperset(records):
+        store.merge_records(records, known_records.union(records))
     store.add_missing_markers(unordered_markers)
 
 
@@ -41,9 +45,3 @@ def _keep_damaged_file(source: Path, destination: Path) -> None:
     if not (destination / name).exists():
         path = source / name if (source / name).exists() else source / DATABASE_NAME
         shutil.copyfile(path, destination / name)
-
-
-def _merge_records(source: AnnotationStore, destination: AnnotationStore) -> None:
-    known = destination.read_records()
-    if records := [r for r in source.read_records().values() if r.supersedes(known.get(r.key))]:
-        destination.merge_records(records, {*known.values(), *records})

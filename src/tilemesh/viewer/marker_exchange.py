@@ -47,7 +47,8 @@ class MarkerExchange:
                 self._annotations.reserve_numbers(reserved_s, is_boot=self._is_booting)
                 self._reserved_s = reserved_s
             self._is_booting = False
-            self._annotations.merge_records(state.records.values(), state.copied_records)
+            records = *state.records.values(), *backup.received_records
+            self._annotations.merge_records(records, state.copied_records)
             if backup.synced_s == self._reserved_s != self._synced_s:
                 self._annotations.end_resync()
                 self._synced_s = self._reserved_s

@@ -60,6 +60,9 @@ class _Holder:
     read_deadline_s: float = 0.0
     """Until when this boot's first read of its records is awaited."""
 
+    def is_silent(self, now: float) -> bool:
+        return now - self.confirmed_s > 2 * SUMMARY_INTERVAL_S
+
 
 class MarkerBackup:
     """Another thread may assign `stored_records` and read the other public attributes."""
@@ -67,6 +70,8 @@ class MarkerBackup:
     def __init__(self, context: NodeContext, record_set: RecordSet) -> None:
         self.stored_records: Mapping[bytes, MarkerRecord] = {}
         self.state = BackupState({}, frozenset())
+        self.received_records = frozenset[MarkerRecord]()
+        """Every marker record that was read, since a superseded one may be a concurrent edit."""
         self.mission_id = context.plan.mission_id
         self.reserved_s = 0.0
         """An earlier boot may have issued the marker ids of the mission times before this."""
@@ -120,6 +125,8 @@ class MarkerBackup:
             return
         holder = self._holders.setdefault(source, _Holder(now))
         page = {record.key: record for record in summary.records}
+        if page and self._record_set is RecordSet.MARKERS:
+            self.received_records = self.received_records.union(summary.records)
         self._merge_records(page)
         is_unread = holder.confirmed_s == -math.inf
         if is_unread and (page.keys() - holder.records.keys() or not holder.read_deadline_s):
@@ -132,6 +139,8 @@ class MarkerBackup:
             if compute_digest(records[key] for key in sorted(records)) == summary.digest:
                 if records != holder.records or records is self._records:
                     holder.progress_s = holder.request_s = now
+                elif holder.is_silent(now):
+                    holder.request_s = now
                 if is_unread:
                     holder.read_deadline_s = now + _STORE_DELAY_S if holder.records else 0.0
                 holder.records, holder.after_key, holder.confirmed_s = dict(records), None, now
@@ -213,9 +222,11 @@ class MarkerBackup:
 
     def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
         missing = (r for key, r in self._records.items() if r != holder.records.get(key))
-        page = take_page(missing) if holder.after_key is None else ()
         # A holder with a new disk has nothing to announce, and answers only a request.
-        is_silent = now - holder.confirmed_s > 2 * SUMMARY_INTERVAL_S
+        is_silent = holder.is_silent(now)
+        # It may also hold another tablet's concurrent edit, which a page would overwrite unread.
+        needs_read = is_silent and self._record_set is RecordSet.MARKERS
+        page = take_page(missing) if holder.after_key is None and not needs_read else ()
         if page or is_silent or holder.after_key is not None:
             holder.sent_records = {record.key: record for record in page}
             is_failing = holder.after_key is None and now - holder.progress_s > _HOLDER_TIMEOUT_S

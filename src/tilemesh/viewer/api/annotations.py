@@ -6,7 +6,7 @@ from typing import Annotated, Any, Final
 from fastapi import APIRouter, Header, HTTPException, Path
 from pydantic import AfterValidator, Field
 
-from tilemesh.viewer.annotations import Marker, MarkerKind, PriorityRegion
+from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
@@ -15,6 +15,7 @@ from tilemesh.viewer.api.dependencies import (
     UnverifiedSnapshotDependency,
 )
 from tilemesh.viewer.floors import list_region_tiles
+from tilemesh.viewer.marker_records import Marker, MarkerKind
 
 MAX_TEXT_LENGTH: Final = 500
 _LINE_BREAKS: Final = str.maketrans("\v\f\x85", "\n\n\n")

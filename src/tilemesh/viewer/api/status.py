@@ -5,7 +5,7 @@ from dataclasses import dataclass
 from fastapi import APIRouter
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.viewer.annotations import Marker, PriorityRegion
+from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
@@ -15,6 +15,7 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND, list_source_tiles
+from tilemesh.viewer.marker_records import Marker
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
     compute_floor_observation_time,

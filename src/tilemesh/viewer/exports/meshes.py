@@ -14,9 +14,9 @@ from trimesh.visual.material import PBRMaterial
 
 from tilemesh.graphics.pictures import join_surfaces
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
-from tilemesh.viewer.annotations import Marker
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.marker_records import Marker
 
 _Z_UP_TO_Y_UP: Final = np.array([[1, 0, 0, 0], [0, 0, 1, 0], [0, -1, 0, 0], [0, 0, 0, 1]], float)
 _TILES_PER_ATLAS: Final = 128

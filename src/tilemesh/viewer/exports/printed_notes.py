@@ -11,9 +11,9 @@ from typing import Final, NamedTuple
 from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.font_manager import FontProperties
 
-from tilemesh.viewer.annotations import Marker
 from tilemesh.viewer.exports.printed_page import LINE_PT, MARGIN_PT, PORTRAIT_PT, TITLE_PT, Page
 from tilemesh.viewer.exports.printed_text import wrap_paragraph
+from tilemesh.viewer.marker_records import Marker
 
 _LINES_PER_PAGE: Final = int((PORTRAIT_PT[1] - 2 * MARGIN_PT - TITLE_PT) // LINE_PT)
 
