@@ -17,6 +17,8 @@ and later resumed served lower versions, omitted a hazard without a warning, and
 - Each pause of over 5 s begins a resync. The server answers sooner than the node can see the skip, so it also refuses for 3 s after a
   `SIGCONT` or a suspend of its system. The first version missed that signal, which the supervisor blocks for its children.
 
+The first two points have since given way to [a history in each record](concurrent-marker-edits.md).
+
 **Options.** Versions from each write's time still trust the clock. A watchdog thread in the server would also see a paused virtual
 machine, but takes a busy machine for a pause.
 

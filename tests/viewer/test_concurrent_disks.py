@@ -158,7 +158,8 @@ def test_disks_converge_on_each_text_that_no_writer_replaced(tmp_path, seed):
             stores[index] = AnnotationStore(directories[index])
             stores[index].reserve_numbers(step)
         elif action == "merge":
-            merge_stores(generator.choice(stores), store)
+            record_copies(source := generator.choice(stores))
+            merge_stores(source, store)
         elif action == "add" or not markers:
             store.add_marker(step, 0, (1, 1, 0), "victim", text)
             expected_texts.add(text)

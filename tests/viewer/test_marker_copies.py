@@ -10,7 +10,12 @@ import pytest
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from tests.nodes.swarm import Swarm
 from tests.viewer.test_missing_evidence import read_status, send_request
-from tilemesh.protocol.marker_messages import CHANGE_KEY_PREFIX, MarkerRecord, MarkerSummary
+from tilemesh.protocol.marker_messages import (
+    CHANGE_KEY_PREFIX,
+    MarkerRecord,
+    MarkerRequest,
+    MarkerSummary,
+)
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import (
     DATABASE_NAME,
@@ -217,6 +222,20 @@ def test_missing_markers_are_announced_while_their_copies_are_out_of_reach(tmp_p
         swarm.accept_delivery = lambda envelope: True
         swarm.exchange_until(lambda: not read_status(swarm)["may_lack_markers"])
         assert swarm.store.read_markers() == [marker]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an outage hides a spare's markers")
+def test_cut_off_tablet_says_that_a_spare_may_have_added_markers(swarm, tmp_path):
+    swarm.exchange_for(30)
+    swarm.accept_delivery = lambda envelope: TABLET_ID not in envelope[1:3]
+    swarm.exchange_for(30)
+    (spare := AnnotationStore(tmp_path)).add_marker(swarm.now, 0, (4, 4, 0), "hazard", "gas")
+    request = MarkerRequest(tuple(spare.read_records().values()), None)
+    for node_id in range(1, swarm.plan.replica_count + 1):
+        swarm.get_node(node_id)._service._markers.handle_request(request, can_store=True)
+    swarm.exchange_for(10)
+    status = read_status(swarm)
+    assert status["markers"] or status["may_lack_markers"]
 
 
 def test_marker_does_not_wait_for_the_records_of_a_large_collapse(swarm):
