@@ -51,9 +51,24 @@ def test_no_route_crosses_a_span_of_rail_that_no_ray_has_hit():
     assert building.find_route(PERSON, 0, 10, 6).reason == "no_connection"
 
 
-@expect_failure("sealed space of any size counts as solid, like the inside of a car")
 def test_floor_is_not_complete_with_a_sealed_flat_inside_its_outer_walls():
     building = BoxMap()
     building.add_box((5.5, 0, 3), (12, 12, 6))
     building.erase_box((6, 0.5, 3), (11.5, 11.5, 6))
     assert not assess_readiness(building.volume, building.compute_plan(1), ENTRANCE).is_complete
+
+
+@expect_failure("a wing that is sealed on every storey looks like the outdoors")
+def test_floor_is_not_complete_with_a_wing_that_is_sealed_on_every_storey():
+    building = BoxMap()
+    building.add_box((6, 0, 0), (6.5, 12, 6))
+    building.erase_box((6.5, 0, 0), (12, 12, 6))
+    assert not assess_readiness(building.volume, building.compute_plan(0), ENTRANCE).is_complete
+
+
+@expect_failure("the earth beside a cellar looks like a sealed wing")
+def test_cellar_under_half_of_a_building_is_complete():
+    building = BoxMap()
+    building.add_wall(6)
+    building.erase_box((6.5, 0, 0), (12, 12, 3))
+    assert assess_readiness(building.volume, building.compute_plan(0), (1, 1, 4)).is_complete

@@ -130,3 +130,37 @@ def test_flat_that_was_glimpsed_up_its_own_stairs_is_an_opening():
     readiness = assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE)
     assert not readiness.is_complete
     assert readiness.openings[0].position == pytest.approx((11, 6, 3), abs=1.5)
+
+
+def build_sealed_wing(floor, wall_x):
+    """Return a map in which `floor` is unknown beyond a wall, and the other floor is mapped."""
+    box_map = BoxMap()
+    box_map.add_box((wall_x, 0, 3 * floor), (wall_x + 0.5, 12, 3 * floor + 3))
+    box_map.erase_box((wall_x + 0.5, 0, 3 * floor), (12, 12, 3 * floor + 3))
+    return box_map
+
+
+@pytest.mark.parametrize("floor", [0, 1])
+@pytest.mark.parametrize("wall_x", [4, 8.5])
+def test_sealed_wing_in_line_with_the_rooms_of_another_storey_is_unexplored(floor, wall_x):
+    box_map = build_sealed_wing(floor, wall_x)
+    sealed, other = (
+        assess_readiness(box_map.volume, box_map.compute_plan(index), ENTRANCE)
+        for index in (floor, 1 - floor)
+    )
+    assert (sealed.is_complete, other.is_complete) == (False, True)
+    assert sealed.unexplored_area_m2 == pytest.approx(12 * (11.5 - wall_x))
+    (opening,) = sealed.openings
+    assert opening.position == pytest.approx((wall_x + 0.75, 6, 3 * floor), abs=1)
+
+
+@pytest.mark.parametrize("floor", [0, 1])
+def test_sealed_space_smaller_than_a_flat_counts_as_solid(floor):
+    box_map = build_sealed_wing(floor, 9.5)
+    assert assess_readiness(box_map.volume, box_map.compute_plan(floor), ENTRANCE).is_complete
+
+
+def test_roof_of_a_lower_wing_is_no_sealed_wing_once_open_air_is_seen_above_it():
+    box_map = build_sealed_wing(1, 4)
+    box_map.volume.cells[14:, 8:16, 8:10] = CELL_FREE
+    assert assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE).is_complete

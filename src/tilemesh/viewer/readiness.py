@@ -1,8 +1,9 @@
 """Estimates how completely a floor is explored, from the map alone.
 
 The grid may be much larger than the building, so unknown space counts only if explored space opens
-into it and it does not lie behind a finished side of the building. Sealed space, such as the
-inside of a car or the ground behind an outer wall, counts neither way.
+into it and it does not lie behind a finished side of the building. Sealed space counts if it could
+hold a flat, and lies within the floor's walls or in line with the rooms of an adjacent storey. The
+inside of a car, or the ground behind an outer wall, counts neither way.
 """
 
 import math
@@ -22,9 +23,11 @@ from tilemesh.viewer.floor_plan import (
     FloorPlan,
     Space,
     get_probe_interval,
+    is_below_split_level,
     mark_level_pixels,
 )
 from tilemesh.viewer.tile_geometry import FLOOR, OBSTACLE, PIXELS_PER_CELL
+from tilemesh.viewer.voids import MIN_SEALED_AREA_M2, mark_covered_voids
 from tilemesh.viewer.volume import Volume
 
 _COMPLETE_SHARE: Final = 0.975
@@ -36,8 +39,6 @@ _OPENING_DEPTH_M: Final = 4.0
 """Unknown space this near to an opening counts even behind a finished side."""
 _MIN_OPENING_AREA_M2: Final = 2.0
 """Less unknown space behind an opening lowers the explored share, but is not marked."""
-_MIN_GLIMPSED_AREA_M2: Final = 30.0
-"""Enclosed unknown space of this size is no vehicle or solid stair, if a ray has reached it."""
 _MAX_DOOR_WIDTH_M: Final = 2.0
 _MAX_GATE_FRONT_M: Final = 4.0 + 2 * _HULL_MARGIN_M
 """The front of the open space outside a gate of 4 m."""
@@ -81,7 +82,7 @@ class Readiness:
     """The columns that `areas` counts."""
     plan: FloorPlan
     has_unexplored_exit: bool = False
-    """An opening leads through a finished side, into space whose size is unknown."""
+    """An opening leads through a finished side, or a large part of the floor is sealed."""
     is_outdoors: bool = False
     """Hardly any of the walkable area, if there is any, has a mapped ceiling."""
 
@@ -98,6 +99,7 @@ class _Columns(NamedTuple):
     is_roofed: Mask
     is_exposed: Mask
     """An unknown cell touches a free one, which is not so in the solid under a ramp."""
+    is_covered_void: Mask
 
 
 def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readiness:
@@ -106,7 +108,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_roof_deck = _is_roof_deck(volume, plan)
     columns = _probe_columns(volume, plan, is_roof_deck)
     is_unknown = columns.unknown_shares > 0.5
-    is_structure = columns.is_roofed | columns.is_blocked
+    is_structure = columns.is_roofed | columns.is_blocked | columns.is_covered_void
     if is_roof_deck or plan.floor.level_m > entrance[2] + UPRIGHT_HEADROOM_M:
         is_structure |= _measure_pixel_shares(plan, *WALKABLE_SPACES) > 0
     is_enclosed = _mark_enclosed_columns(is_structure & columns.is_mapped, cell_m)
@@ -144,16 +146,22 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
     is_door = ndimage.binary_dilation(is_open & (hull_distances_m <= 0))
     is_at_entrance = _find_entrance_columns(volume, entrance)
     is_frontier &= is_inside | (is_door & ~is_at_entrance)
+    is_sealed = np.zeros_like(is_wide)
     if not is_roof_deck:
         is_behind = _mark_passage_ends(volume, plan, is_open & is_interior, hull_distances_m > 0)
         is_beyond = _mark_ground_beyond_open_sides(volume, plan, is_open, columns, entrance)
         is_behind |= ndimage.binary_dilation(is_beyond)
         is_frontier |= is_behind & is_wide & ~is_at_entrance
-        is_frontier |= _mark_glimpses(is_wide & is_enclosed, columns, cell_m)
+        is_frontier |= _mark_large_regions(is_wide & is_enclosed, cell_m) & columns.is_exposed
+        is_building = is_enclosed | _mark_wings(volume, plan, columns, is_enclosed)
+        is_sealed = _mark_large_regions(is_wide & is_building, cell_m)
+    is_frontier |= columns.is_covered_void & columns.is_exposed
     has_unexplored_exit = bool((is_frontier & ~is_inside).any())
     is_inside |= _grow_mask(is_frontier, is_wide, _OPENING_DEPTH_M / cell_m)
 
     is_unexplored = ndimage.binary_propagation(is_frontier, mask=is_wide & is_inside)
+    is_frontier |= is_sealed & ~is_unexplored & ndimage.binary_dilation(is_enclosed & ~is_wide)
+    is_unexplored |= is_sealed
     is_explored = ~is_wide & (hull_distances_m <= 0)
     unexplored_count = columns.unknown_shares[is_unexplored | is_explored].sum()
     return Readiness(
@@ -163,7 +171,7 @@ def assess_readiness(volume: Volume, plan: FloorPlan, entrance: Vector) -> Readi
         areas,
         is_enclosed,
         plan,
-        has_unexplored_exit,
+        has_unexplored_exit or bool(is_sealed.any()),
         is_outdoors,
     )
 
@@ -235,11 +243,37 @@ def _mark_passage_ends(volume: Volume, plan: FloorPlan, is_open: Mask, is_outsid
     return _average_pixels(is_end) > 0
 
 
-def _mark_glimpses(is_unknown: Mask, columns: _Columns, cell_m: float) -> Mask:
-    """Mark where a large region of `is_unknown` touches free cells, as above another stairwell."""
-    labels = ndimage.label(is_unknown)[0]
-    is_large = np.bincount(labels.ravel())[labels] * cell_m**2 >= _MIN_GLIMPSED_AREA_M2
-    return np.asarray(is_unknown & is_large & columns.is_exposed)
+def _mark_large_regions(mask: Mask, cell_m: float) -> Mask:
+    labels = ndimage.label(mask)[0]
+    return np.asarray(
+        mask & (np.bincount(labels.ravel())[labels] * cell_m**2 >= MIN_SEALED_AREA_M2)
+    )
+
+
+def _mark_wings(volume: Volume, plan: FloorPlan, columns: _Columns, is_enclosed: Mask) -> Mask:
+    """Mark the columns outside `is_enclosed` that have a room of an adjacent storey below or above.
+
+    Omit each region with a wide view of open air, such as the roof of a lower wing.
+    """
+    grid, floor = volume.grid, plan.floor
+    low_m, high_m = get_probe_interval(grid, floor)
+    first, level, top, stop = (
+        max(0, round((z_m - grid.origin[2]) / grid.cell_m))
+        for z_m in (low_m, floor.level_m, floor.top_m, high_m)
+    )
+    has_room = _mark_roofed_columns(volume.cells[:, :, first : level + 1])
+    if not is_below_split_level(floor):
+        has_room |= _mark_roofed_columns(volume.cells[:, :, top - 1 : stop][:, :, ::-1])
+    is_wing = ndimage.binary_opening(has_room & ~is_enclosed, np.ones((2, 2), bool))
+    labels = ndimage.label(is_wing)[0]
+    views_m2 = np.bincount(labels.ravel(), columns.has_free_cell.ravel()) * grid.cell_m**2
+    return np.asarray(is_wing & (views_m2[labels] <= _MIN_OUTDOOR_VIEW_M2))
+
+
+def _mark_roofed_columns(cells: NDArray[np.uint8]) -> Mask:
+    """Mark the columns in which an occupied cell follows a free one along the last axis."""
+    is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
+    return np.asarray((is_above_free & (cells == CELL_OCCUPIED)).any(axis=2))
 
 
 def _mark_ground_beyond_open_sides(
@@ -305,7 +339,6 @@ def _probe_columns(volume: Volume, plan: FloorPlan, is_roof_deck: bool) -> _Colu
         for z in (floor.level_m, room_top_m, get_probe_interval(grid, floor)[1])
     )
     cells, room_cells = volume.cells[:, :, first:stop], volume.cells[:, :, first:room_stop]
-    is_above_free = np.logical_or.accumulate(cells == CELL_FREE, axis=2)
     is_free, is_unseen = room_cells == CELL_FREE, room_cells == CELL_UNKNOWN
     lacks_ceiling = (is_free[:, :, :-1] & is_unseen[:, :, 1:]).any(axis=2)
     lacks_ceiling &= not is_roof_deck
@@ -314,13 +347,15 @@ def _probe_columns(volume: Volume, plan: FloorPlan, is_roof_deck: bool) -> _Colu
         is_unseen.any(axis=2) * _measure_pixel_shares(plan, Space.UNKNOWN),
         lacks_ceiling * (1 + _measure_pixel_shares(plan, Space.HOLE)) / 2,
     )
+    is_covered_void = mark_covered_voids(volume, floor)
     return _Columns(
-        unknown_shares,
-        _measure_pixel_shares(plan, Space.UNKNOWN) < 1,
+        np.maximum(unknown_shares, is_covered_void),
+        (_measure_pixel_shares(plan, Space.UNKNOWN) < 1) | is_covered_void,
         _measure_pixel_shares(plan, Space.BLOCKED) > 0,
         np.asarray(is_free.any(axis=2)),
-        (is_above_free & (cells == CELL_OCCUPIED)).any(axis=2),
+        _mark_roofed_columns(cells),
         (is_unseen & ndimage.binary_dilation(is_free)).any(axis=2),
+        is_covered_void,
     )
 
 
