@@ -37,4 +37,18 @@ ground may also vary by only 0.13 m within 5 x 5 pixels, which closes a kerb tha
 It costs 3% of the free pixels in 40 buildings, a quarter of which slope by up to 15%. Flat floor that is occupied stays at about 410 pixels.
 Without an exemption for level 3 x 3 pixels, the wider window blocked flat floor two pixels from a noisy spot.
 
+## Sides with gaps
+
+Upright patches counted only in connected groups of four, and the mapped side of a low beam has gaps. Now three patches suffice, with gaps of one pixel, which are closed too.
+
+| Eleven flown halls: of 1,881 lines across beams, free from side to side | At 20 s | 40 s | The end | Free pixels lost on `field-demo` |
+|---|---|---|---|---|
+| Before | 156 | 79 | 52 | |
+| Three patches, as built | 67 | 30 | 26 | 0.2% |
+| Two patches | 49 | 28 | 18 | 0.2% |
+| Two, continued along a ridge of 0.01 m | 48 | 21 | 10 | 0.9% |
+
+The ridges were mostly noise, and cut off a quarter of two floors. Two patches would block the stray pair that `test_stray_low_patch_is_drivable` keeps free.
+Other buildings lose 0.1% of their free pixels. The test is `test_beam_whose_sides_are_mapped_with_gaps_is_not_free`.
+
 **Open.** Parts of a low beam have neither a top nor sides in the map. `test_beam_that_the_model_has_flattened_entirely_is_not_free` is an expected failure.

@@ -8,6 +8,7 @@ from PIL import Image
 
 from tests.viewer.box_maps import FLOORS, BoxMap
 from tilemesh.viewer.exports.occupancy_maps import write_occupancy_maps
+from tilemesh.viewer.tile_geometry import CROSSING_STEPS, OBSTACLE
 
 
 def export_free_pixels(building, floor, directory):
@@ -68,6 +69,28 @@ def test_beam_whose_top_the_model_has_flattened_is_not_free(tmp_path, height_m, 
     building.add_box((6.01, 0, 0), (6.05, 12, 0.15 + height_m))
     free = export_free_pixels(building, 0, tmp_path)
     assert (free[:23].all(), free[24].any(), free[26:].all()) == (True, False, True)
+
+
+def build_upright_patches(pixels):
+    """Return a map whose floor has a patch of 0.17 m beside the probe line of each of `pixels`."""
+    building = BoxMap()
+    for x, y in pixels:
+        building.volume.crossings[x, y, 0, OBSTACLE] = 1 + round(CROSSING_STEPS * 0.32 / 0.5)
+    return building
+
+
+@pytest.mark.parametrize("slope", [0, 0.3, 1])
+@pytest.mark.parametrize("period", [2, 3, 4])
+def test_beam_whose_sides_are_mapped_with_gaps_is_not_free(tmp_path, slope, period):
+    beam = [(round(slope * y), y) for y in range(48)]
+    building = build_upright_patches((x, y) for x, y in beam if y % period)
+    free = export_free_pixels(building, 0, tmp_path)
+    assert not any(free[pixel] for pixel in beam[1:])
+
+
+def test_single_stray_patches_leave_the_floor_free(tmp_path):
+    building = build_upright_patches((24, y) for y in range(0, 48, 3))
+    assert export_free_pixels(building, 0, tmp_path).all()
 
 
 @pytest.mark.xfail(

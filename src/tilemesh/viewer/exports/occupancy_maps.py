@@ -23,8 +23,9 @@ _MAX_WHEEL_SLOPE_M: Final = 0.13
 _MAX_PARTIAL_STEP_M: Final = 0.05
 """Within 3 x 3 pixels, on raised ground beside unknown ground, in which the rise may continue."""
 _MAX_STRAY_PATCH_M: Final = 0.3
-_MIN_UPSTAND_PIXELS: Final = 4
-"""Noisy normals leave upright patches on bare floor, in smaller groups than this."""
+_MIN_UPSTAND_PIXELS: Final = 3
+"""Noisy normals leave upright patches on bare floor, nearly all in smaller groups than this."""
+_NEIGHBORS: Final = np.ones((3, 3), bool)
 
 
 class _Dumper(yaml.SafeDumper):
@@ -66,10 +67,18 @@ def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
 
 
 def _mark_upstands(rises_m: NDArray[np.float32]) -> NDArray[np.bool_]:
-    """Mark the low, thin obstacles between probe lines, but not the model's stray patches."""
-    labels = ndimage.label(rises_m > _MAX_WHEEL_STEP_M, np.ones((3, 3)))[0]
-    is_long = np.bincount(labels.ravel())[labels] >= _MIN_UPSTAND_PIXELS
-    return np.asarray(is_long & (labels > 0))
+    """Mark the low, thin obstacles between probe lines, but not the model's stray patches.
+
+    The mapped side of a low beam has gaps, so a group continues across one pixel.
+    """
+    is_upright = rises_m > _MAX_WHEEL_STEP_M
+    labels = ndimage.label(ndimage.maximum_filter(is_upright, 2), _NEIGHBORS)[0]
+    counts = np.bincount(labels.ravel(), is_upright.ravel())
+    is_upstand = is_upright & (counts[labels] >= _MIN_UPSTAND_PIXELS)
+    parts, part_count = ndimage.label(is_upstand, _NEIGHBORS)
+    first_parts = ndimage.minimum_filter(np.where(is_upstand, parts, part_count), 3)
+    is_between_parts = first_parts < ndimage.maximum_filter(parts, 3)
+    return np.asarray(is_upstand | is_between_parts)
 
 
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:
