@@ -7,3 +7,5 @@
 **Open.** No fix was tried: by height and area, the deck equals a row of cars. `floor_levels_m` names it.
 
 **Test:** the expected failure `test_half_level_beside_the_path_is_a_floor` in `tests/world/recording/test_site_geometry.py`.
+
+**Tried for an uncrossed half level.** A platform was to count as a floor if its points cover a disc of 5.2 m without a gap of 0.5 m, which parked cars do not. It found none of 16 seeded half levels: at such flat angles the sampled points are farther apart than cars are, and 8 of the platforms never reached the test. It was not kept.

@@ -11,6 +11,7 @@ from tests.world.mesh_sites import create_boxes, create_storeys, create_walls
 from tests.world.test_meshes import get_corners, load_mesh, write_mesh
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
+from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
 from tilemesh.world.mesh_import.files import read_mesh_file
 from tilemesh.world.mesh_import.loader import _convert_to_world
 
@@ -59,9 +60,12 @@ def create_hall_with_corner_window(width_m, height_m, has_gate):
     [
         (12, 13, True),
         (12, 20, True),
+        (12, 13, False),
+        (16, 15, False),
+        (8, 11, False),
         pytest.param(
             12,
-            13,
+            20,
             False,
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a door"),
         ),
@@ -135,9 +139,29 @@ def test_deep_pit_or_pile_adds_no_floor(tmp_path, is_hollow):
     assert building.entrance[2] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only doors show the sign")
 def test_inverted_house_without_doors_needs_the_up_axis(tmp_path):
     mesh = create_storeys(2.6) + create_boxes((3, 3, 0, 5, 4, 0.5))
+    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
+        load_mesh(write_mesh(tmp_path / "house.ply", mesh.apply_scale(-1)))
+
+
+def test_furniture_shows_that_x_is_up(tmp_path):
+    mesh, _ = create_building("bungalow", 601)
+    assert_has_true_corners(write_mesh(tmp_path / "upright.ply", mesh), mesh)
+    mesh.vertices = mesh.vertices @ ROTATIONS_TO_Z_UP["x"]
+    with pytest.raises(ScenarioError, match=r'set building\.up_axis to "." or "x"'):
+        load_mesh(write_mesh(tmp_path / "house.ply", mesh))
+
+
+def test_beams_do_not_pass_for_inverted_furniture(tmp_path):
+    beams = create_boxes(*((x, 0, 2.4, x + width, 8, 3) for x, width in ((3, 0.3), (8, 1))))
+    mesh = create_storeys(3) + beams
+    assert_has_true_corners(write_mesh(tmp_path / "house.ply", mesh), mesh)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a duct")
+def test_inverted_house_without_doors_or_tables_needs_the_up_axis(tmp_path):
+    mesh = create_storeys(2.6) + create_boxes((3, 0, 0, 4, 8, 0.5))
     with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
         load_mesh(write_mesh(tmp_path / "house.ply", mesh.apply_scale(-1)))
 

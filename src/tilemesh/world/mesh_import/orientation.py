@@ -6,7 +6,7 @@ from typing import Final
 import numpy as np
 
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.coordinates import Axis
+from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP, Axis
 from tilemesh.world.mesh_import.rooms import RoomSurvey
 from tilemesh.world.mesh_import.units import KNOWN_SCALES
 from tilemesh.world.room_heights import MIN_ROOM_HEIGHT_M, is_room_height
@@ -39,6 +39,14 @@ _MIN_PASSAGE_RATIO: Final = 2
 """Of the passages with y up to those with z up, or the reverse. Up to it, doors decide nothing."""
 _MIN_OVERRULING_COUNT: Final = 3
 """Of passages, against the axis that the proportions show."""
+_MAX_SILL_HEIGHT_M: Final = 1.6
+_MAX_HALL_HEIGHT_RATIO: Final = 1.5
+"""Of a hall's headroom to its width. Above it, a door near a corner is likelier than a window."""
+_MIN_CEILING_FURNITURE_M2: Final = 0.2
+_MIN_WALL_FURNITURE_M2: Final = 2.0
+"""A wardrobe's front passes for a top with its wall as the floor."""
+_MIN_FURNITURE_RATIO: Final = 3
+"""Of the furniture's tops with another axis up to those with the inferred one."""
 _MIN_ALIGNED_RATIO: Final = 5
 """Of two axes' shares of their facing area that is perpendicular to them."""
 _KEY_HINT: Final = 'set building.up_axis to "y" or "z", or to another axis such as "x" or "-y"'
@@ -65,7 +73,11 @@ def infer_up_axis(rooms: RoomSurvey, scale: float | None) -> Axis:
 
 def check_inferred_axis(rooms: RoomSurvey, up_axis: Axis, scale: float) -> None:
     """Raises ScenarioError if the mesh, at `scale`, is also plausible with the other axis up."""
-    if _select_by_doors(rooms, scale) == up_axis or not _may_be_on_side(rooms, up_axis, scale):
+    if _select_by_doors(rooms, scale) == up_axis:
+        if not _may_have_only_windows(rooms, up_axis, scale):
+            return
+    elif not _may_be_on_side(rooms, up_axis, scale):
+        _check_furniture(rooms, up_axis, scale)
         return
     other_axis = _get_other_axis(up_axis)
     headroom_m, other_headroom_m = (
@@ -118,6 +130,37 @@ def _select_by_doors(rooms: RoomSurvey, scale: float | None) -> Axis | None:
         return None
     is_overruled = counts[axis] < _MIN_OVERRULING_COUNT and _select_up_axis(rooms) == other_axis
     return None if is_overruled else axis
+
+
+def _check_furniture(rooms: RoomSurvey, up_axis: Axis, scale: float) -> None:
+    """Raises ScenarioError if most furniture hangs from the ceilings or walls with `up_axis` up."""
+    areas_m2 = {
+        axis: rooms.measure_furniture_area(rotation[2], scale)
+        for axis, rotation in ROTATIONS_TO_Z_UP.items()
+    }
+    axis = max(areas_m2, key=areas_m2.__getitem__)
+    min_area_m2 = _MIN_CEILING_FURNITURE_M2 if axis == f"-{up_axis}" else _MIN_WALL_FURNITURE_M2
+    if areas_m2[axis] > max(min_area_m2, _MIN_FURNITURE_RATIO * areas_m2[up_axis]):
+        raise ScenarioError(
+            f"the mesh file declares no up axis: its proportions suggest {up_axis}, but its "
+            f'furniture {axis}; set building.up_axis to "{up_axis}" or "{axis}"'
+        )
+
+
+def _may_have_only_windows(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:
+    """Return whether a hall's few passages are at a sill's height with the other axis up."""
+    passages = [p for p in rooms.passages if p.up_axis == up_axis and p.is_walkable(scale)]
+    if len(passages) >= _MIN_OVERRULING_COUNT or any(
+        item.corner_distance * scale > _MAX_SILL_HEIGHT_M for item in passages
+    ):
+        return False
+    headroom_m, other_headroom_m = (
+        rooms.measure_section(axis).headroom * scale for axis in (up_axis, _get_other_axis(up_axis))
+    )
+    return (
+        min(headroom_m, other_headroom_m) > _MIN_HALL_HEIGHT_M
+        and other_headroom_m < _MAX_HALL_HEIGHT_RATIO * headroom_m
+    )
 
 
 def _may_be_on_side(rooms: RoomSurvey, up_axis: Axis, scale: float) -> bool:

@@ -26,6 +26,11 @@ _MAX_LAYER_COUNT: Final = 6
 _ROOF_COSINE_RANGE: Final = (0.5, 0.996)
 """Slopes of 60 to 5 degrees."""
 _MIN_ALIGNED_COSINE: Final = 0.999
+_FURNITURE_HEIGHT_RANGE_M: Final = (0.35, 1.1)
+_FURNITURE_RADII_M: Final = (0.3, 1.3)
+"""From a point on a table or a bed: its top extends to the first, and ends before the second."""
+_MIN_FURNITURE_HEADROOM_M: Final = 1.2
+_PROBE_HEIGHT_M: Final = 0.05
 
 
 class RoomSection(NamedTuple):
@@ -78,6 +83,28 @@ class RoomSurvey:
         if np.linalg.norm(slopes.sum(axis=0)) > np.linalg.norm(slopes, axis=1).sum() / 2:
             return 0.0
         return float(areas.sum() / max(extents[:2].prod(), self._epsilon**2))
+
+    def measure_furniture_area(self, up: FloatArray, scale: float) -> float:
+        """Return the square metres of level tops, like a table's, with floor on three sides.
+
+        `up` is a direction along an axis. Beams are too narrow or too long to count.
+        """
+        points, _, areas = self._sample_faces(up)
+        is_top = self._measure_gaps(points, up) * scale > _MIN_FURNITURE_HEADROOM_M
+        origins, areas = points[is_top] + up * _PROBE_HEIGHT_M / scale, areas[is_top]
+        frame = self._find_wall_frame()
+        sides = np.delete(frame, np.abs(frame @ up).argmax(), axis=0)
+        level_counts, floor_counts = np.zeros((2, len(origins)))
+        low_m, high_m = _FURNITURE_HEIGHT_RANGE_M
+        for side in (*sides, *-sides):
+            near_m, far_m = (
+                self._measure_gaps(origins + side * radius_m / scale, -up) * scale - _PROBE_HEIGHT_M
+                for radius_m in _FURNITURE_RADII_M
+            )
+            is_open = self._measure_gaps(origins, side) * scale > _FURNITURE_RADII_M[1]
+            level_counts += np.abs(near_m) < _PROBE_HEIGHT_M
+            floor_counts += is_open & (far_m > low_m) & (far_m < high_m)
+        return float(areas[(level_counts == 4) & (floor_counts >= 3)].sum() * scale**2)
 
     @cached_property
     def passages(self) -> list[Passage]:
