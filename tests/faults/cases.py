@@ -158,6 +158,7 @@ class Case:
     its disk. A shard may then need the operator."""
     double_loss_s: float | None = None
     duration_s: float = DURATION_S
+    drain_s: float = DRAIN_S
     is_field: bool = False
     """No fault is held back, and the independent checker judges the run as well."""
     approves_recoveries: bool = False
@@ -169,7 +170,7 @@ class Case:
         template = self.layout.build_template()
         document = msgspec.to_builtins(template.scenario)
         document["radio"] |= self.radio
-        document |= {"seed": self.seed, "duration_s": self.duration_s}
+        document |= {"seed": self.seed, "duration_s": self.duration_s, "drain_s": self.drain_s}
         document |= {"merge": self.merge, "faults": self.faults}
         return World(parse_scenario(document), template.building, template.flight_plan)
 

@@ -3,8 +3,9 @@
 import pytest
 
 from tests.faults import plants
-from tests.faults.cases import MIXES, create_case
+from tests.faults.cases import MIXES, ONE_GROUP, Case, create_case
 from tests.faults.verdict import check_case
+from tilemesh.replication.sharding.shard import Shard
 
 
 @pytest.mark.parametrize("seed", range(len(MIXES)))
@@ -31,7 +32,6 @@ def test_seed_reproduces_its_run(tmp_path):
         (plants.acknowledge_inherited_entry, "slow_applies", 1),
         (plants.ignore_restart_after_commit, "slow_applies", 1),
         (plants.skip_fsync, "elections", 1),
-        (plants.vote_while_recovering, "elections", 2),
         (plants.read_below_version, "elections", 3),
         (plants.rebase_by_renumbering, "hot_tiles", 4),
     ],
@@ -43,3 +43,38 @@ def test_planted_bug_is_caught(monkeypatch, plant, mix, promise):
         violation for seed in seeds for violation in check_case(create_case(seed)).violations
     )
     assert any(violation.startswith(f"promise {promise}:") for violation in violations)
+
+
+def check_rollback_of_a_leader(monkeypatch):
+    """A leader returns first from a power cut, with a disk that lacks acknowledged entries.
+
+    Its followers have not applied those, so they cannot tell that they are committed. Otherwise
+    they would archive and restore them, which hides a wrong election from most random cases.
+    """
+    advance, has_entries = Shard.advance, Shard._has_entries_to_apply
+
+    def advance_with_slow_followers(self, now, changed_tiles):
+        self.is_stalled = 14 < now < 20.2 and not self.group.leader
+        return advance(self, now, changed_tiles)
+
+    monkeypatch.setattr(Shard, "advance", advance_with_slow_followers)
+    monkeypatch.setattr(
+        Shard, "_has_entries_to_apply", lambda s: not s.is_stalled and has_entries(s)
+    )
+    rollback = {"kind": "rollback", "target": "hottest_leader", "rollback_s": 4}
+    faults = [
+        rollback | {"at_s": 20, "duration_s": 0.5},
+        {"kind": "crash", "target": "replicas", "count": 2, "at_s": 20.01, "duration_s": 1},
+    ]
+    options = {"radio": {"loss": 0}, "merge": {"send_redundant": True}, "faults": faults}
+    return check_case(Case(1, "elections", ONE_GROUP, duration_s=30, drain_s=60, **options))
+
+
+def test_leader_with_an_old_disk_loses_no_delta(monkeypatch):
+    assert check_rollback_of_a_leader(monkeypatch).violations == []
+
+
+def test_planted_vote_while_recovering_is_caught(monkeypatch):
+    plants.vote_while_recovering(monkeypatch)
+    violations = check_rollback_of_a_leader(monkeypatch).violations
+    assert any(violation.startswith("promise 2:") for violation in violations)
