@@ -154,12 +154,20 @@ def test_plan_is_read_after_the_telemetry_directory_was_emptied(tmp_path):
         raise AssertionError(str(error)) from error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file's shards are unknown")
-def test_quarantined_file_with_two_damaged_tables_is_deleted(tmp_path):
+UNKNOWN_SHARDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the file's shards are unknown"
+)
+
+
+@pytest.mark.parametrize(
+    "names",
+    [("shards", "log"), pytest.param(("shards", "log", "log_parity"), marks=UNKNOWN_SHARDS)],
+)
+def test_quarantined_file_with_several_damaged_tables_is_deleted(tmp_path, names):
     cluster, follower = write_long_log()
     disk = cluster.replicas[follower].disk
     image = bytearray(disk.create_image())
-    for name in ("shards", "log"):
+    for name in names:
         image[find_page_offset(disk.database, name)] = 0
     restart_from_file(cluster, follower, tmp_path / "node.sqlite", image, int(len(image) / 0.75))
     cluster.run_for(120)

@@ -42,8 +42,10 @@ from tilemesh.replication.storage.failures import (
     copy_to_memory,
     diagnose_failure,
     drop_page_cache,
+    read_schema,
 )
-from tilemesh.replication.storage.owner import create_owner, read_owner
+from tilemesh.replication.storage.owner import OWNER, create_owner, salvage_owner
+from tilemesh.replication.storage.pages import create_first_page
 from tilemesh.replication.storage.scrubber import Scrubber
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
@@ -365,7 +367,7 @@ class ReplicationService:
             archives.archive_log(database, self._diverged_shard)
         store.upgrade_disk(self._platform.disk, context.node_id, context.plan)
         shard_ids = {*context.placement.list_shards(context.node_id), *store.list_shards(database)}
-        for shard_id in sorted(shard_ids):
+        for shard_id in sorted(shard_ids | archives.list_logged_shards(database)):
             if 0 <= shard_id < len(context.placement.members):
                 self._open_shard(now, shard_id)
         context.sync_disk()
@@ -373,8 +375,8 @@ class ReplicationService:
 
     def _replace_damaged_database(self) -> None:
         """Quarantine the database if its damage is proven, and keep its intact records."""
-        context = self._context
-        database = context.database
+        context, disk = self._context, self._platform.disk
+        database, owner = context.database, create_owner(context.plan, context.node_id)
         try:
             drop_page_cache(database)
             store.check_database(database)
@@ -383,11 +385,17 @@ class ReplicationService:
                 raise
             with suppress(*DATABASE_ERRORS):
                 copy = copy_to_memory(database)
-                is_own = read_owner(copy) == create_owner(context.plan, context.node_id)
+                # As in an intact database, a corrupt owner record proves no other owner.
+                is_own = OWNER.schema in read_schema(copy) and salvage_owner(copy) in (None, owner)
                 if is_own and store.is_initialized(copy):
                     self._damaged_copy, self._salvages_log = copy, True
-            self._platform.disk.quarantine()
+            disk.quarantine()
             context.counters["quarantines"] += 1
+        is_empty = not store.is_initialized(disk.database)
+        if is_empty and disk.quarantined_bytes and not self._damaged_copy:
+            repaired = disk.copy_quarantined(create_first_page(store.create_tables))
+            if repaired and salvage_owner(repaired) == owner:
+                self._damaged_copy, self._salvages_log = repaired, True
         if self._damaged_copy:
             store.salvage_records(
                 self._damaged_copy, context.database, copies_log=self._salvages_log

@@ -2,22 +2,25 @@
 
 import logging
 import os
+import shutil
 import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from itertools import count
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import Final
 
 from tilemesh.replication.storage.failures import (
     DATABASE_ERRORS,
     Failure,
     check_writable,
+    copy_to_memory,
     diagnose_failure,
     read_schema,
 )
+from tilemesh.replication.storage.pages import PAGE_BYTES
 
-_PAGE_BYTES: Final = 4096
 _MAX_CHECKPOINT_PAGES: Final = 1000
 _logger = logging.getLogger(__name__)
 
@@ -39,6 +42,7 @@ class SqliteDisk:
         self._check_file = check_file
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
+        self._quarantined_path: Path | None = None
         self._inodes: dict[str, int] = {}
         self.override_token: int | None = None
         try:
@@ -55,11 +59,23 @@ class SqliteDisk:
     def quarantine(self) -> None:
         self.close()
         self._database = None
-        quarantine_database(self._path, self._use_fsync)
+        self._quarantined_path = quarantine_database(self._path, self._use_fsync)
 
     @property
     def quarantined_bytes(self) -> int:
         return self._quarantined_bytes
+
+    def copy_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
+        if (path := self._quarantined_path) is None:
+            return None
+        with suppress(OSError, *DATABASE_ERRORS), TemporaryDirectory() as directory:
+            copy_path = Path(directory) / path.name
+            copy_path.write_bytes(first_page + path.read_bytes()[len(first_page) :])
+            with suppress(FileNotFoundError):
+                shutil.copyfile(f"{path}-wal", f"{copy_path}-wal")
+            with closing(sqlite3.connect(copy_path)) as database:
+                return copy_to_memory(database)
+        return None
 
     def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
         for path in (p for p in self._list_quarantined() if not p.name.endswith(("-wal", "-shm"))):
@@ -99,7 +115,7 @@ class SqliteDisk:
     def _configure_database(self, database: sqlite3.Connection) -> None:
         execute = database.execute
         execute(f"PRAGMA synchronous = {'FULL' if self._use_fsync else 'OFF'}")
-        execute(f"PRAGMA page_size = {_PAGE_BYTES}")
+        execute(f"PRAGMA page_size = {PAGE_BYTES}")
         execute("PRAGMA journal_mode = WAL")
         check_writable(database)
         self._inodes = self._read_inodes()
@@ -111,12 +127,12 @@ class SqliteDisk:
         execute = database.execute
         if self._flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
-            page_count = (self._flash_bytes - self._quarantined_bytes) // _PAGE_BYTES
+            page_count = (self._flash_bytes - self._quarantined_bytes) // PAGE_BYTES
             checkpoint_pages = max(1, min(_MAX_CHECKPOINT_PAGES, page_count // 16))
             execute("PRAGMA cache_size = -32")
             execute(f"PRAGMA max_page_count = {max(1, page_count - page_count // 8)}")
             execute(f"PRAGMA wal_autocheckpoint = {checkpoint_pages}")
-            execute(f"PRAGMA journal_size_limit = {checkpoint_pages * _PAGE_BYTES}")
+            execute(f"PRAGMA journal_size_limit = {checkpoint_pages * PAGE_BYTES}")
 
     def sync(self) -> None:
         self.database.commit()

@@ -14,13 +14,22 @@ def is_redundant(damaged: sqlite3.Connection, groups: Mapping[int, Group]) -> bo
         _check_table(damaged, "shards")
         records = {s: store.read_shard_record(damaged, s) for s in store.list_shards(damaged)}
     except DATABASE_ERRORS:
-        _check_table(damaged, "log")
-        keys = store.LOG.list_owners(damaged)
+        keys = _list_log_keys(damaged)
         return all(key in groups and _has_replaced_copy(groups[key]) for key in keys)
     return bool(records) and all(
         record.term == 0 or (shard in groups and _has_other_copies(groups[shard], record))
         for shard, record in records.items()
     )
+
+
+def _list_log_keys(damaged: sqlite3.Connection) -> list[int]:
+    """Every log has parity, so either table names them all."""
+    try:
+        _check_table(damaged, "log")
+        return store.LOG.list_owners(damaged)
+    except DATABASE_ERRORS:
+        _check_table(damaged, "log_parity")
+        return store.LOG.parities.list_owners(damaged)
 
 
 def _check_table(damaged: sqlite3.Connection, name: str) -> None:

@@ -19,6 +19,11 @@ def list_archives(database: sqlite3.Connection, shard: int) -> list[int]:
     return [key for key in keys if key < 0 and ~key % _SHARD_LIMIT == shard]
 
 
+def list_logged_shards(database: sqlite3.Connection) -> set[int]:
+    """Return the shards that have entries or archives, whether or not they have a record."""
+    return {key if key >= 0 else ~key % _SHARD_LIMIT for key in store.LOG.list_owners(database)}
+
+
 def repair_logs(database: sqlite3.Connection, shard: int) -> int:
     """Rebuild entries of the log and the archives of `shard` from parity, and count them."""
     keys = (shard, *list_archives(database, shard))

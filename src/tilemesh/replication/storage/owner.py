@@ -1,7 +1,7 @@
 """The record by which an SQLite database names its mission and its node."""
 
 import sqlite3
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Final
 
 import msgspec
@@ -41,6 +41,14 @@ def read_owner(database: sqlite3.Connection) -> Owner | None:
         if OWNER.schema in read_schema(database):
             return OWNER.read(database, 0, 0)
     return None
+
+
+def salvage_owner(damaged: sqlite3.Connection) -> Owner | None:
+    """Like `read_owner`, but a damaged page of the index does not hide the record."""
+    with closing(sqlite3.connect(":memory:")) as intact:
+        OWNER.create(intact)
+        OWNER.copy_intact_records(damaged, intact)
+        return read_owner(intact)
 
 
 def check_owner(database: sqlite3.Connection, expected: Owner) -> None:

@@ -10,6 +10,7 @@ from typing import Final, Generic, TypeVar
 import msgspec
 
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
+from tilemesh.replication.storage.pages import Row, read_orphaned_rows
 
 _CHECKSUM_BYTES: Final = 4
 
@@ -110,11 +111,30 @@ class RecordTable(Generic[Value]):
         query = f"SELECT * FROM {self._name} WHERE rowid = ?"
         for row_id in sorted(row_ids):
             try:
-                ((owner, item, record),) = damaged.execute(query, (row_id,))
-                self._decode(owner, item, record)
-            except (sqlite3.Error, ValueError, TypeError):
+                (row,) = damaged.execute(query, (row_id,))
+            except (sqlite3.Error, ValueError):
                 continue
-            database.execute(self._insert, (owner, item, record))
+            row_ids.remove(row_id)
+            self._copy_intact_row(database, row)
+        if row_ids:
+            for row in self._find_hidden_rows(damaged, row_ids):
+                self._copy_intact_row(database, row)
+
+    def _find_hidden_rows(self, damaged: sqlite3.Connection, row_ids: set[int]) -> list[Row]:
+        """Return those of the unreadable `row_ids` that have the key which the index names."""
+        columns, hidden_rows = self._key_columns, []
+        with suppress(*DATABASE_ERRORS):
+            query = f"SELECT rowid, {columns} FROM {self._name} ORDER BY {columns}"
+            keys = {key for key in damaged.execute(query) if key[0] in row_ids}
+            hidden_rows = [row[1:] for row in read_orphaned_rows(damaged) if row[:3] in keys]
+        return hidden_rows
+
+    def _copy_intact_row(self, database: sqlite3.Connection, row: Row) -> None:
+        try:
+            self._decode(*row)
+        except (CorruptRecordError, ValueError, TypeError):
+            return
+        database.execute(self._insert, row)
 
     def _compute_checksum(self, owner: int, item: Item, data: bytes) -> bytes:
         key = f"{self._name} {owner} {item!r}".encode()
