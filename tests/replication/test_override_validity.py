@@ -16,7 +16,7 @@ from tests.replication.test_log_gaps import damage_entries
 from tests.replication.test_override import move_to_directory, override_shard, stall_cluster
 from tilemesh.cli.main import app
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.protocol.versions import remove_epoch
+from tilemesh.protocol.versions import EPOCH_COUNT, remove_epoch, replace_epoch
 from tilemesh.replication.storage.store import OVERRIDES
 from tilemesh.runtime.deployment import mission_time
 from tilemesh.runtime.deployment.deployment import NodeConfig
@@ -191,23 +191,65 @@ def test_command_writes_the_mission_time_of_its_host(tmp_path, monkeypatch, elap
         assert OVERRIDES.read(database, 0, 0).written_s == expected_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no voter can tell it of the repair")
-def test_isolated_survivor_does_not_take_over_a_shard_that_has_healed():
-    cluster, follower = stop_follower()
+def start_without_routes(cluster, node_id):
+    """Unlike the real mesh, the fake one starts with a route to every node."""
+    cluster.allows_divergence = True
+    cluster.start_replica(node_id)
+    cluster.replicas[node_id].mesh.routed_s.clear()
+
+
+def stop_survivor_until_its_shard_has_healed(**options):
+    cluster, follower = stop_follower(**options)
     other_ids = cluster.replicas.keys() - {follower}
     override_shard(cluster, other_ids, is_running=False, written_s=cluster.now)
     run_writer(cluster, 60)
+    return cluster, follower
+
+
+@pytest.mark.parametrize("replica_count", [3, 5, 9])
+def test_isolated_survivor_does_not_take_over_a_shard_that_has_healed(replica_count):
+    cluster, follower = stop_survivor_until_its_shard_has_healed(replica_count=replica_count)
     cluster.isolate_replica(follower)
-    cluster.allows_divergence = True
+    start_without_routes(cluster, follower)
+    cluster.run_for(100)
+    assert not cluster.get_group(follower).leader
+    cluster.cut_links.clear()
+    cluster.run_for(60)
+    assert cluster.get_group(cluster.find_leader()).log.epoch == 0
+    assert OVERRIDES.read(cluster.replicas[follower].disk.database, 0, 0) is None
+
+
+@pytest.mark.parametrize("returning_node", ["tablet", "empty_replica"])
+def test_isolated_survivor_takes_over_once_it_reaches_another_node(returning_node):
+    cluster, survivor = stop_follower()
+    lost_ids = cluster.replicas.keys() - {survivor}
+    for node_id in lost_ids:
+        cluster.replace_disk(node_id)
+    cluster.crash_replica(TABLET_ID)
+    override_shard(cluster, lost_ids, is_running=False, written_s=cluster.now)
+    start_without_routes(cluster, survivor)
+    cluster.run_for(100)
+    cluster.start_replica(TABLET_ID if returning_node == "tablet" else min(lost_ids))
+    cluster.run_for(20)
+    assert cluster.get_group(survivor).leader
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node can tell it of the repair")
+def test_survivor_beside_an_empty_replica_does_not_take_over_a_shard_that_has_healed():
+    cluster, follower = stop_survivor_until_its_shard_has_healed(replica_count=5)
+    cluster.replace_disk(neighbour := cluster.list_followers()[0])
+    cluster.cut_links = cluster.list_boundary_links({follower, neighbour})
+    start_without_routes(cluster, follower)
     cluster.start_all().run_for(30)
     assert not cluster.get_group(follower).leader
 
 
-def start_survivor_of_a_healed_shard(*, restarts_tablet, has_clock):
+def start_survivor_of_a_healed_shard(*, restarts_tablet, has_clock, clock_offset_s=0):
     """Return whether it takes over, with only the tablet in reach."""
     cluster, follower = stop_follower()
     other_ids = cluster.replicas.keys() - {follower}
-    override_shard(cluster, other_ids, is_running=False, written_s=cluster.now * has_clock or None)
+    written_s = cluster.now + clock_offset_s if has_clock else None
+    override_shard(cluster, other_ids, is_running=False, written_s=written_s)
     run_writer(cluster, 60)
     cluster.cut_links = cluster.list_boundary_links(other_ids)
     if restarts_tablet:
@@ -221,6 +263,65 @@ def test_override_is_void_although_the_tablet_has_restarted_since_the_repair():
     assert not start_survivor_of_a_healed_shard(restarts_tablet=True, has_clock=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the repair may precede the command")
 def test_override_from_a_host_with_a_reset_clock_is_void_after_a_repair():
     assert not start_survivor_of_a_healed_shard(restarts_tablet=False, has_clock=False)
+
+
+AMBIGUOUS_TIME = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the repair seems to precede the command"
+)
+
+
+@pytest.mark.parametrize("offset_s", [pytest.param(50, marks=AMBIGUOUS_TIME), 300, 10**6])
+def test_override_from_a_host_with_a_fast_clock_is_void_after_a_repair(offset_s):
+    options = {"restarts_tablet": False, "has_clock": True, "clock_offset_s": offset_s}
+    assert not start_survivor_of_a_healed_shard(**options)
+
+
+@pytest.mark.parametrize("written_s", [None, 10**6])
+@pytest.mark.parametrize("absence_s", [0, 60])
+def test_wrong_clock_costs_at_most_one_repetition_of_the_command(absence_s, written_s):
+    cluster, survivor = stop_follower()
+    run_writer(cluster, absence_s)
+    lost_ids = cluster.replicas.keys() - {survivor}
+    for node_id in lost_ids:
+        cluster.replace_disk(node_id)
+    cluster.allows_divergence = True
+    cluster._commits.clear()
+    override_shard(cluster, lost_ids, is_running=False, written_s=written_s)
+    cluster.start_all().run_for(60)
+    if absence_s:
+        override_shard(cluster, lost_ids, written_s=written_s)
+        cluster.run_for(60)
+    assert cluster.find_leader() is not None
+
+
+def test_sixty_recoveries_of_a_stopped_survivor_find_an_epoch_each():
+    cluster, survivor = stop_follower()
+    lost_ids, epochs = cluster.replicas.keys() - {survivor}, set()
+    for node_id in lost_ids:
+        cluster.replace_disk(node_id)
+    cluster.allows_divergence = True
+    for _ in range(60):
+        override_shard(cluster, lost_ids, is_running=False, written_s=cluster.now)
+        cluster.start_replica(survivor)
+        cluster.run_for(20)
+        epochs.add(cluster.get_group(survivor).log.epoch)
+        cluster.crash_replica(survivor)
+    assert len(epochs) == 60
+
+
+@pytest.mark.parametrize(("free_count", "expected_code"), [(1, 1), (15, 1), (16, 0)])
+def test_command_refuses_a_shard_without_free_epochs(tmp_path, free_count, expected_code):
+    cluster, _, (survivor, _) = stall_cluster()
+    directory = move_to_directory(cluster, tmp_path, gone=cluster.replicas.keys() - {survivor})
+    version = replace_epoch(3, EPOCH_COUNT - free_count)
+    record = {"event": "ack", "tile": 0, "delta": "6-00000001-1", "version": version}
+    directory.get_history_path("scout-006").write_bytes(msgspec.json.encode(record) + b"\n")
+    result = CliRunner().invoke(app, ["recover", str(tmp_path), "--yes"])
+    assert (result.exit_code, "used up its epochs" in result.output) == (
+        expected_code,
+        expected_code,
+    )
+    cluster.run_for(30)
+    assert (cluster.get_group(survivor).log.epoch > EPOCH_COUNT - free_count) != expected_code

@@ -30,7 +30,7 @@ def recover_shards(
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
 ) -> None:
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
-    from tilemesh.replication.sharding.override import write_override
+    from tilemesh.replication.sharding.override import has_free_epochs, write_override
     from tilemesh.runtime.deployment.mission_time import estimate_mission_time
     from tilemesh.runtime.disk import connect_writable, create_override_token, is_database_open
     from tilemesh.runtime.run_directory import RunDirectory
@@ -52,6 +52,10 @@ def recover_shards(
             f"no member or witness of shard {shard} is gone or empty; name one that is with --lost"
         )
     overrides, failed_shards, acknowledgements = {}, [], _read_acknowledgements(directory, plan)
+    client_epochs = {
+        d.shard: get_epoch(max((r.get("version", 0) for r in acknowledgements[d.shard]), default=0))
+        for d in diagnoses
+    }
     for diagnosis in diagnoses:
         if diagnosis.lost_count or diagnosis.is_stalled:
             typer.echo(_describe_members(plan, diagnosis, unread_reasons))
@@ -66,6 +70,11 @@ def recover_shards(
             failed_shards.append(diagnosis.shard)
         elif diagnosis.survivor is None and not unread_names:
             typer.echo("  No disk here holds any of its log, so the shard cannot be recovered.")
+            failed_shards.append(diagnosis.shard)
+        elif is_selected and not has_free_epochs(plan, diagnosis, client_epochs[diagnosis.shard]):
+            typer.echo(
+                "  Earlier recoveries have used up its epochs. Export the map, and plan anew."
+            )
             failed_shards.append(diagnosis.shard)
         elif is_selected and diagnosis.survivor is not None:
             overrides[diagnosis] = disk_names[diagnosis.survivor]
@@ -85,8 +94,6 @@ def recover_shards(
     elif not is_confirmed:
         typer.confirm("Accept this loss?", abort=True)
     for diagnosis, name in overrides.items():
-        versions = (record.get("version", 0) for record in acknowledgements[diagnosis.shard])
-        client_epoch = get_epoch(max(versions, default=0))
         try:
             is_running = is_database_open(database_path := directory.get_database_path(name))
             token = None if is_running else create_override_token(database_path)
@@ -94,7 +101,7 @@ def recover_shards(
                 write_override(
                     database,
                     diagnosis,
-                    client_epoch,
+                    client_epochs[diagnosis.shard],
                     is_running=is_running,
                     token=token,
                     written_s=estimate_mission_time(directory),
@@ -107,7 +114,10 @@ def recover_shards(
                 f"Shard {diagnosis.shard}: {name} takes over "
                 f"{'now' if is_running else 'at its next start'}, unless the shard heals first. "
                 "If it restarts before the shard takes writes, repeat this command."
-                + " Do so too if its files are copied or get another owner first."
+                + (
+                    " Do so too if its files are copied or get another owner first, or if this "
+                    "host's clock is wrong. It waits until it reaches the tablet or a replica."
+                )
                 * (not is_running)
             )
     if failed_shards:

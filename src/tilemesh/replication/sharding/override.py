@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.epochs import get_term_epoch, is_own_epoch
 from tilemesh.replication.raft.messages import Configuration, Incarnation
@@ -143,6 +144,12 @@ def _has_complete_log(
         or any(responders.get(voter.node_id) == voter for voter in in_sync)
         or (any(are_intact) and quorum.has_current_disk(are_intact, len(in_sync)))
     )
+
+
+def has_free_epochs(plan: MissionPlan, diagnosis: ShardDiagnosis, client_epoch: int) -> bool:
+    """Return whether the survivor can skip the epochs that it must, and then begin its own."""
+    known_epoch = max(client_epoch, get_term_epoch(diagnosis.configuration_version[0]))
+    return known_epoch + 3 * plan.replica_count < EPOCH_COUNT
 
 
 def write_override(

@@ -19,7 +19,7 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.protocol.versions import get_epoch
+from tilemesh.protocol.versions import EPOCH_COUNT, get_epoch
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
@@ -63,7 +63,8 @@ _OVERRIDE_DELAY_S: Final = 12.0
 _OVERRIDE_LIFETIME_S: Final = 30.0
 """A shard that is connected this much later did not need it. Earlier, a loss may be undetected."""
 _OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
-_EPOCH_SKIP_LIMIT: Final = 256
+_EPOCH_SKIP_DIVISOR: Final = 16
+"""A stopped survivor skips a random number of epochs, up to this part of the remaining ones."""
 _REPORT_INTERVAL_S: Final = 8.0
 _FIXED_BYTES: Final = 6500
 _MAX_DEFERRED_COUNT: Final = 24
@@ -282,10 +283,12 @@ class Shard:
             override = msgspec.structs.replace(override, nonce=log.record.nonce)
             OVERRIDES.write(context.database, log.group, 0, override)
         is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
+        written_s = override.written_s
         has_heard_leader = (
             self.group.follower is not None
             or not self.group.is_recovering
-            or log.record.configured_s > (override.written_s or math.inf)
+            or written_s is None  # Without a credible time, any repair may follow the command.
+            or not log.record.configured_s <= written_s <= now
         )
         if not is_expired and is_override_valid(
             override,
@@ -294,17 +297,26 @@ class Shard:
             log.record,
             has_heard_leader=has_heard_leader,
         ):
+            if self._has_boot_override and self._is_isolated():
+                self._connected_s = now  # It can neither commit, nor learn that it is not needed.
             if now - self._connected_s < _OVERRIDE_DELAY_S:
                 due_s = self._connected_s + _OVERRIDE_DELAY_S
                 self._override_check_s = min(self._override_check_s, due_s)
                 return
             known_epoch = max(override.known_epoch, log.epoch)
             if self._has_boot_override:  # On an old disk, it may have begun the next epoch before.
-                known_epoch += context.replica_count + context.random.randrange(_EPOCH_SKIP_LIMIT)
+                skip_limit = max(1, (EPOCH_COUNT - known_epoch) // _EPOCH_SKIP_DIVISOR)
+                known_epoch += context.replica_count + context.random.randrange(skip_limit)
             self.group.record_client_epoch(now, known_epoch)
             self.group.force_leadership(now)
         self._override_seen_s = math.inf
         OVERRIDES.delete(context.database, log.group, 0)
+
+    def _is_isolated(self) -> bool:
+        """Return whether neither the tablet nor another replica has a route."""
+        context = self._context
+        other_ids = set(range(TABLET_ID, context.replica_count + 1)) - {context.node_id}
+        return all(context.mesh.estimate_cost(node_id) == math.inf for node_id in other_ids)
 
     def _choose_restore_target(self, now: float) -> int:
         """Only a member watches the leader, so the others try each member in turn."""
