@@ -22,10 +22,10 @@ already had. And a leader does not ask a replica that lacked room again, so the 
 
 **Cost.** The damaged file is no longer there to be examined; a warning says so.
 
-If the shards' records are damaged, the keys of the log name the shards. Each must then have a committed configuration that names this
+If the shards' records are damaged, the keys of the log or of its parity name the shards. Each must then have a committed configuration that names this
 boot, since only that is surely later than the lost record.
 
-**What stays.** The file is kept if both tables are damaged, if the replica is no longer a voter of a shard whose record is lost, or if a
+**What stays.** The file is kept if all three tables are damaged, if the replica is no longer a voter of a shard whose record is lost, or if a
 shard has been recovered, since the file may then hold deltas that were never restored. The replica votes, but may take no log until
 the operator moves the file away. One test expects that failure.
 

@@ -35,7 +35,12 @@ can only void an override, or leave it as it was. That test's script then saw no
 A restart of the tablet brought that error back, on separate processes, since the time was only in memory. Each voter now stores it with its
 configuration, in a trailing field of its record.
 
-**What stays.** A survivor that is isolated, or whose host had a reset or fast clock at the command, takes over, which two tests expect. The other side's
-deltas are then restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
+**Isolation and wrong clocks** still let it take over. A stopped survivor now counts its 12 s only while the tablet or another replica has a route:
+alone, it could not commit anyway. A command's time that is unknown, or still in the future, no longer excuses a newer configuration. With a reset
+and a fast clock, the script on separate processes then saw no recovery. The cost is that an outdated survivor with such a clock needs the
+command again once it runs.
+
+**What stays.** A survivor takes over if it reaches only nodes that know nothing of the repair, or if the clock was fast by less than the time until
+its start, which two tests expect. The other side's deltas are then restored. A survivor whose disk is from before its own earlier recovery, of which no history here knows, still drops the override.
 
 **Tests.** `tests/replication/test_override_validity.py`, in both directions.

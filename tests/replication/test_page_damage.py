@@ -8,7 +8,14 @@ import pytest
 
 from tests.replication.clients import Writer
 from tests.replication.cluster import start_cluster
-from tests.replication.test_disk_repair import PAGE_BYTES, find_page_offset, restart_from_file
+from tests.replication.test_disk_repair import (
+    PAGE_BYTES,
+    count_deltas,
+    find_page_offset,
+    restart_from_file,
+    restart_with_damaged_page,
+    write_long_log,
+)
 from tests.replication.test_log_gaps import recover_lone_log
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.owner import Owner, write_owner
@@ -132,3 +139,17 @@ def test_log_of_a_moved_shard_is_opened_without_its_record():
     disk.sync()
     cluster.start_replica(node_id)
     assert shard in store.list_shards(disk.database)
+
+
+NO_ROOM = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the log does not fit beside the quarantined file"
+)
+
+
+@pytest.mark.parametrize("used_share", [0.4, pytest.param(0.75, marks=NO_ROOM)])
+def test_lone_replica_keeps_its_log_on_a_well_filled_flash(tmp_path, used_share):
+    cluster, follower = write_long_log()
+    cluster.isolate_replica(follower)
+    restart_with_damaged_page(cluster, follower, tmp_path / "node.sqlite", "tiles", used_share)
+    cluster.run_for(30)
+    assert count_deltas(cluster.replicas[follower].disk.database) > 200
