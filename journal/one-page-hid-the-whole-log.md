@@ -10,7 +10,7 @@
 | That of `owner` | 130 of 130 | Only a file that proved its owner was salvaged | The record is read without its index. An unreadable one proves no other owner, as in an intact file |
 | An inner page of `log` | 110 of 130 | No query reached the intact pages below it | Each page that the integrity check calls unused is read as a table of its own |
 
-The same script then lost none in each case. By reading, the log of a moved shard also stayed closed once its record in `shards` was lost. It is now opened.
+The same script then lost none in each case. `recover` cannot write to a file without its first page, so that replica must start first. By reading, the log of a moved shard also stayed closed once its record in `shards` was lost. It is now opened.
 
 **Deleted rows.** Free pages can hold a truncated entry with a valid checksum. So unused pages are read only if the free list is intact, and a row
 counts only if the index names its row id and key.
