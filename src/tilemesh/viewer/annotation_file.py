@@ -9,7 +9,9 @@ Versions 1 to 3 have plain rows: 2 added revisions and idempotency keys, and 3 r
 import fcntl
 import hashlib
 import os
+import shutil
 import sqlite3
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
@@ -81,7 +83,8 @@ class AnnotationFile:
         self._owner = Owner(mission_id, "tablet") if mission_id else None
 
     def read_content(self) -> Content:
-        return self._read_file()[0]
+        with ExitStack() as stack:
+            return self._read_file(self._copy_interrupted_file(stack) or self._path)[0]
 
     def was_repaired(self) -> bool:
         return self._path.with_name(f"{self._path.name}.damaged").exists()
@@ -90,7 +93,7 @@ class AnnotationFile:
     def edit_content(self) -> Iterator[Content]:
         """Write the caller's changes to the content, in one transaction."""
         with self._lock_directory():
-            content, is_current = self._read_file()
+            content, is_current = self._read_file(self._path)
             stored_records = dict(content.records)
             yield content
             if is_current and self._update_file(content, stored_records):
@@ -114,11 +117,25 @@ class AnnotationFile:
         except OSError as error:
             raise sqlite3.OperationalError(f"cannot write {self._path}: {error}") from error
 
-    def _read_file(self) -> tuple[Content, bool]:
+    def _copy_interrupted_file(self, stack: ExitStack) -> Path | None:
+        """Return a temporary copy if the file has a hot journal, which SQLite would roll back."""
+        journal_path = self._path.with_name(f"{self._path.name}-journal")
+        # After an OSError, as from a running writer's lock or a full disk, the file itself is read.
+        with suppress(OSError), ExitStack() as lock_stack:
+            if journal_path.stat().st_size:
+                lock_stack.callback(os.close, descriptor := os.open(self._path.parent, os.O_RDONLY))
+                fcntl.flock(descriptor, fcntl.LOCK_SH | fcntl.LOCK_NB)
+                directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+                for path in journal_path, self._path:
+                    shutil.copyfile(path, directory / path.name)
+                return directory / self._path.name
+        return None
+
+    def _read_file(self, path: Path) -> tuple[Content, bool]:
         """Also return whether the file is intact and of this format version."""
-        if not self._path.exists():
+        if not path.exists():
             return Content({}, Settings()), False
-        with closing(sqlite3.connect(self._path)) as database:
+        with closing(sqlite3.connect(path)) as database:
             try:
                 database.execute("BEGIN")
                 return self._decode_database(database)
