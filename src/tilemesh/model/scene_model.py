@@ -163,8 +163,12 @@ class SceneModel:
         payload = join_sections(sections)
         if len(payload) > MAX_PAYLOAD_BYTES:
             if len(keys):  # The scout finds the other half again after its next read.
-                half = samples.retracted_patches[: len(samples.retracted_patches) // 2]
-                samples = replace(samples, retracted_patches=half)
+                half, ticks = slice(len(samples.retracted_patches) // 2), samples.retraction_ticks
+                samples = replace(
+                    samples,
+                    retracted_patches=samples.retracted_patches[half],
+                    retraction_ticks=None if ticks is None else ticks[half],
+                )
                 return self.fit_delta(samples, base, keep_redundant, pose_error)
             sections = {key: sections[key] for key in (Section.GEOMETRY, Section.POSE_ERROR)}
             sections[Section.TIMES] = time_codec.encode_times(times, has_retraction=False)
@@ -237,7 +241,11 @@ class SceneModel:
         state = replace(state, pose_error=state.pose_error.merge_error(pose_error))
         # The votes of a scout that did not know a cell to be thin are too weak for a retraction.
         if unknown_cells := state.thin_cells & ~base.thin_cells:
-            keys = keys[~retraction.find_thin_sites(keys // PATCH_COUNT, unknown_cells)]
+            is_kept = ~retraction.find_thin_sites(keys // PATCH_COUNT, unknown_cells)
+            if times is not None and times.patch_ticks is not None:
+                is_patch_kept = is_kept[keys < retraction.FIRST_CELL_KEY]
+                times = times._replace(patch_ticks=times.patch_ticks[is_patch_kept])
+            keys = keys[is_kept]
         state = replace(state, thin_cells=state.thin_cells | thin_cells)
         table, data = state.appearance, state.data
         if times is not None:
