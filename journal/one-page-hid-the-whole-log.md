@@ -11,6 +11,7 @@
 | An inner page of `log` | 110 of 130 | No query reached the intact pages below it | Each page that the integrity check calls unused is read as a table of its own |
 
 The same script then lost none in each case. `recover` cannot write to a file without its first page, so that replica must start first. By reading, the log of a moved shard also stayed closed once its record in `shards` was lost. It is now opened.
+The tablet had the same check of its owner, and lost its stored views to either of those pages.
 
 **Deleted rows.** Free pages can hold a truncated entry with a valid checksum. So unused pages are read only if the free list is intact, and a row
 counts only if the index names its row id and key.
@@ -24,4 +25,4 @@ mission's file is salvaged if exactly its owner's page is damaged.
 A log that does not fit beside the quarantined file stays in that file, and no recovery reads it, which a test expects. Deleting the file first
 was rejected, since the only copy would then be in memory.
 
-**Tests.** `tests/replication/test_page_damage.py`.
+**Tests.** `tests/replication/test_page_damage.py`, and those of damaged pages and maps in `tests/nodes/test_tablet_storage.py`.

@@ -12,6 +12,7 @@ version is below the one that a program has seen, until the tile is mapped again
 
 **A regression.** A priority region gives its tiles rows, so its blank tiles still reached the tablet with their epoch. Another independent test
 then wiped the tablet, and 61 of 72 versions fell to 0. A blank tile now counts as version 0 in a row too, and that script saw none fall.
-The cost above stays, as an expected failure.
+The cost above stays, as an expected failure. The tablet could report its shard's epoch for every blank tile instead. That was not tried,
+since the page and programs take version 0 to mean unmapped.
 
 **Test.** `tests/nodes/test_feed_after_recovery.py`.

@@ -16,6 +16,7 @@ from tilemesh.nodes.tablet.node import create_map_layout
 from tilemesh.nodes.tablet.store import SwarmStatus, TabletStore
 from tilemesh.protocol.messages import Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.storage.owner import Owner, write_owner
 from tilemesh.replication.witness import initialize_witness
 from tilemesh.runtime.disk import SqliteDisk, quarantine_database
 from tilemesh.viewer.archive import MapArchive
@@ -98,8 +99,7 @@ def test_damaged_page_costs_a_starting_tablet_only_the_views_on_it(path):
             store_version(writer, version, tile, version)
         root_pages = dict(disk.database.execute("SELECT name, rootpage FROM sqlite_schema"))
     image = path.read_bytes()
-    essential_pages = {root_pages[name] for name in ("views", "owner", "sqlite_autoindex_owner_1")}
-    for page in set(range(2, len(image) // 4096 + 1)) - essential_pages:
+    for page in set(range(2, len(image) // 4096 + 1)) - {root_pages["views"]}:
         path.write_bytes(image)
         flip_bit(path, 4096 * (page - 1), 6)
         with open_disk(path) as disk:
@@ -110,6 +110,18 @@ def test_damaged_page_costs_a_starting_tablet_only_the_views_on_it(path):
         with closing(MapArchive(path.parent)) as archive:
             earlier_views = archive.read_snapshot(at_s=4).views.values()
         assert sum(view.version == 4 for view in earlier_views) >= 72 - 4096 // 200
+
+
+@pytest.mark.parametrize("name", ["view_tiles", "sqlite_autoindex_owner_1"])
+def test_damaged_map_of_another_mission_is_not_salvaged(path, name):
+    with open_disk(path) as disk:
+        write_owner(disk.database, Owner("another", "tablet"))
+        disk.sync()
+        root_pages = dict(disk.database.execute("SELECT name, rootpage FROM sqlite_schema"))
+    flip_bit(path, 4096 * (root_pages[name] - 1), 6)
+    with open_disk(path) as disk:
+        assert MapWriter(disk, LAYOUT).rebuild_count == 1
+    assert read_versions(path) == {}
 
 
 def test_tablet_that_cannot_open_its_disk_starts_once_it_can(start_swarm):

@@ -42,9 +42,8 @@ from tilemesh.replication.storage.failures import (
     copy_to_memory,
     diagnose_failure,
     drop_page_cache,
-    read_schema,
 )
-from tilemesh.replication.storage.owner import OWNER, create_owner, salvage_owner
+from tilemesh.replication.storage.owner import create_owner, may_salvage, salvage_owner
 from tilemesh.replication.storage.pages import create_first_page
 from tilemesh.replication.storage.scrubber import Scrubber
 from tilemesh.replication.storage.tiles import TileStore
@@ -385,9 +384,7 @@ class ReplicationService:
                 raise
             with suppress(*DATABASE_ERRORS):
                 copy = copy_to_memory(database)
-                # As in an intact database, a corrupt owner record proves no other owner.
-                is_own = OWNER.schema in read_schema(copy) and salvage_owner(copy) in (None, owner)
-                if is_own and store.is_initialized(copy):
+                if may_salvage(copy, owner) and store.is_initialized(copy):
                     self._damaged_copy, self._salvages_log = copy, True
             disk.quarantine()
             context.counters["quarantines"] += 1

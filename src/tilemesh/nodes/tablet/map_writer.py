@@ -27,7 +27,7 @@ from tilemesh.replication.storage.failures import (
     drop_page_cache,
     read_schema,
 )
-from tilemesh.replication.storage.owner import Owner, read_owner
+from tilemesh.replication.storage.owner import Owner, may_salvage
 from tilemesh.replication.witness import VOTES
 
 _CHECK_INTERVAL_S: Final = 15.0
@@ -114,7 +114,7 @@ class MapWriter:
         """Return the views for a new database. The swarm has only the newest, and may be gone."""
         earlier_views: list[StoredView] = []
         with suppress(*DATABASE_ERRORS), closing(copy_to_memory(self._disk.database)) as copy:
-            if read_owner(copy) == Owner(self._layout.mission_id, "tablet"):
+            if may_salvage(copy, Owner(self._layout.mission_id, "tablet")):
                 store = TabletStore(copy)
                 views = self.newest_views = self.newest_views or store.salvage_newest_views()
                 self._sequence = max([self._sequence, *(view.sequence for view in views.values())])

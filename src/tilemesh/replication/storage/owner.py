@@ -51,6 +51,11 @@ def salvage_owner(damaged: sqlite3.Connection) -> Owner | None:
         return read_owner(intact)
 
 
+def may_salvage(damaged: sqlite3.Connection, owner: Owner) -> bool:
+    """As in an intact database, an unreadable record proves no other owner than `owner`."""
+    return OWNER.schema in read_schema(damaged) and salvage_owner(damaged) in (None, owner)
+
+
 def check_owner(database: sqlite3.Connection, expected: Owner) -> None:
     """Raise `ForeignDataError` if the database names another owner."""
     if (owner := read_owner(database)) not in (None, expected):
