@@ -10,5 +10,6 @@ the retracted walls of that cell. It dropped their keys, but not their ticks.
 **Twin.** A scout halves a retraction that exceeds the payload. That kept all ticks too, and raised an error in the scout.
 
 **Fix.** Both drop the ticks with their patches. No format changes, and a delta that could be merged before gives the same state.
+The first case, in which 4 of 5 replicas had stopped, now ends without a violation.
 
 **Tests.** `tests/model/test_late_retraction_times.py` merges late retractions into states with random thin cells, and halves one. Both failed before.

@@ -15,3 +15,5 @@
 **What remains.** The scout may change floors, or see a tile after the other's visit. Covering those would leave no tile current after any loss.
 
 **Test.** `test_tiles_that_only_a_silent_scout_has_seen_are_untrusted` in `tests/viewer/test_trust_gaps.py`, which failed before.
+The cost is an expected failure in `tests/viewer/test_destroyed_scout.py`. The tablet receives the same from a destroyed scout as from one
+out of range, so no rule on it can clear the first and keep the second stale.

@@ -12,4 +12,6 @@ of earlier frames.
 **Attempt.** A conflict was dropped if any pixel of its window, not only the nine that are tested, had a return at the point's depth.
 That left 4 of the 6 alarms and all 9, and noticed 247 injected errors of 336 instead of 248. It was not kept.
 
+[Three more attempts](thin-stairs-made-scouts-lost.md) failed too.
+
 **Test** (expected failure): `tests/localization/test_level_sheets.py`.
