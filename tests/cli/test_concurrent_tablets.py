@@ -11,7 +11,7 @@ import pytest
 from tests.runtime import test_collection
 from tests.runtime.test_collection import END_S, NAME, append_boot
 from tilemesh.nodes.tablet.node import create_map_layout
-from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.nodes.tablet.store import CellChange, ChangedCell, SwarmStatus, TabletStore
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.versions import EPOCH_STRIDE
 from tilemesh.runtime.deployment.collection import collect_run
@@ -21,6 +21,7 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import read_tablet_views
 from tilemesh.viewer import annotations
 from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.archive import MapArchive
 from tilemesh.viewer.marker_collection import collect_markers
 
 hosts = test_collection.hosts
@@ -143,12 +144,31 @@ def replaced_tablet(hosts):
 @pytest.mark.parametrize("step", [1, -1])
 def test_each_tile_is_taken_from_the_tablet_with_its_newest_view(replaced_tablet, tmp_path, step):
     old, spare = replaced_tablet
-    kept_views = [(5, 1, 2, 1), (6, 2, 4, 2), (9, 1, 3, 1)]
-    append_views(old, *kept_views, (10, 3, 7, 2), (11, 4, 9, 2), (12, 5, 6, 1))
-    new_views = [(42, 3, 8, 1), (43, 4, EPOCH_STRIDE + 2, 1), (44, 5, 6, 1)]
-    append_views(spare, (41, 2, 4, 1), *new_views)
+    append_views(old, (5, 1, 2, 1), (6, 2, 4, 2), (9, 1, 3, 1))
+    append_views(old, (10, 3, 7, 2), (11, 4, 9, 2), (12, 5, 6, 1))
+    spare_views = [(41, 2, 4, 1), (42, 3, 8, 1), (43, 4, EPOCH_STRIDE + 2, 1), (44, 5, 6, 1)]
+    append_views(spare, *spare_views)
+    added_views = [(44.001, 0, 20, 0), (44.001, 1, 3, 1), (44.001, 2, 4, 2)]
     views = collect_tablet_views(tmp_path / "collected", *(old, spare)[::step])
-    assert views == [(1, 0, 20, 0), *kept_views, *new_views]
+    assert views == [(1, 0, 5, 0), *spare_views, *added_views]
+
+
+@pytest.mark.parametrize("spare_codes", [None, b"", bytes([2, 7])])
+def test_collected_tile_keeps_its_error_radius_and_changes(replaced_tablet, tmp_path, spare_codes):
+    cells = {0: [ChangedCell(3, CellChange.FREED, 12.0)]}
+    statuses = [SwarmStatus(28, [], [], [], tile_uncertainties=bytes([9, 7]), changed_cells=cells)]
+    if spare_codes is not None:
+        statuses.append(SwarmStatus(44, [], [], [], tile_uncertainties=spare_codes))
+    for source, status in zip(replaced_tablet, statuses, strict=False):
+        with closing(sqlite3.connect(source.get_database_path("tablet"))) as database, database:
+            TabletStore(database).append_status(status)
+    collect_tablet_views(tmp_path / "collected", *replaced_tablet)
+    with closing(MapArchive(tmp_path / "collected/nodes/tablet")) as archive:
+        assert archive.read_snapshot(25).get_version(0) == 5
+        snapshot = archive.read_snapshot()
+    assert snapshot.get_version(0) == 20
+    assert snapshot.status.tile_uncertainties == bytes([9, 0 if spare_codes == b"" else 7])
+    assert (snapshot.status.changed_cells, snapshot.status.outdated_tiles) == (cells, [0])
 
 
 @pytest.mark.parametrize("is_last", [False, True])
@@ -157,7 +177,7 @@ def test_collection_does_not_hide_a_damaged_view(replaced_tablet, tmp_path, is_l
     with closing(sqlite3.connect(source.get_database_path("tablet"))) as database, database:
         database.execute("UPDATE views SET digest = 1 WHERE tile = 1")
     views = collect_tablet_views(tmp_path / "collected", *replaced_tablet)
-    assert views == [(1, 0, 5 if is_last else 20, 0)]
+    assert views == [(1, 0, 5, 0)] + [(1.001, 0, 20, 0)] * (not is_last)
     assert ("Export from that source" in caplog.text) == is_last
 
 

@@ -211,15 +211,6 @@ class TabletStore:
             (sequence, *values, _compute_checksum(values)),
         )
 
-    def replace_views(self, views: Iterable[StoredView]) -> None:
-        """Store only `views`, with new sequences in their order. The format version stays."""
-        self._database.execute("DELETE FROM views")
-        for view in views:
-            if self._version >= 2:
-                self.append_view(*view[1:])
-            else:
-                self._database.execute("INSERT INTO views VALUES (NULL,?,?,?,?,?,?)", view[1:])
-
     def append_status(self, status: SwarmStatus) -> None:
         values = float(status.t), msgspec.msgpack.encode(status)
         self._database.execute(
