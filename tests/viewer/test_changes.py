@@ -70,6 +70,20 @@ def test_change_has_the_time_of_its_latest_growth(monkeypatch):
     assert [change.t for change in log.list_changes(Snapshot(90, {}, None))] == [90]
 
 
+def test_hole_under_a_fallen_deck_is_a_change_of_its_own(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0), (90, 1, 4), (90, 0, 4))
+    views = log._archive.list_views(0)
+    views[1].data[1:7, 1:7, 4] = CELL_OCCUPIED
+    changes = log.list_changes(Snapshot(90, {}, None))
+    assert [(c.t, c.area_m2, c.z_m) for c in changes] == [(90, 4, 3.25), (30, 9, 5.5)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a refined surface")
+def test_slab_that_sinks_by_one_layer_is_a_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 5))
+    assert log.list_changes(Snapshot(30, {}, None))
+
+
 def test_new_debris_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 1, 0))
     log._archive.list_views(2)[0].data[2:6, 2:6, 1:3] = CELL_OCCUPIED

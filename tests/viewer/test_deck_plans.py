@@ -110,6 +110,14 @@ def test_deck_keeps_its_plan_after_a_collapse(standing_m, height_m):
     assert combine_readiness(parts).is_complete
 
 
+def test_deck_keeps_its_plan_when_debris_covers_most_of_what_stands():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((7, 6, 2.8), (12, 8, 2.9))
+    plans = compute_plans(building, HALL, remove_deck_part(building, 7.5, 5))
+    assert [plan.spaces[40, 26] for plan in plans] == [Space.FREE, Space.FREE]
+    assert [plan.spaces[40, 31] for plan in plans] == [Space.FREE, Space.HOLE]
+
+
 @pytest.mark.parametrize("rise_m", [-0.5, 0.2, 0.35, 0.45, 0.55])
 @pytest.mark.parametrize("gap_m", [0, 2])
 def test_deck_slightly_above_another_is_on_a_plan(rise_m, gap_m):
@@ -178,6 +186,63 @@ def test_exports_include_a_mezzanine(mezzanine_run, tmp_path):
     assert labels == [["Victim 1, above"], ["Victim 2, below"]]
 
 
+def test_export_removes_the_map_of_a_deck_that_it_lacks(mezzanine_run, tmp_path):
+    export_map(mezzanine_run, tmp_path / "map.pgm")
+    other_paths = export_map(mezzanine_run, tmp_path / "other.pgm")
+    paths = export_map(mezzanine_run, tmp_path / "map.pgm", at_s=1)
+    assert sorted(tmp_path.iterdir()) == sorted(paths + other_paths)
+
+
+def test_marker_on_a_deck_without_a_plan_is_above(mezzanine_run, tmp_path, open_page):
+    (path,) = export_map(mezzanine_run, tmp_path / "map.pdf", at_s=1)
+    text = subprocess.check_output(["pdftotext", path, "-"], text=True)
+    assert re.findall(r"Victim \d+, (?:above|below)", text) == ["Victim 1, above"]
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        tablet.page.locator("input[type=range]").last.fill("1")
+        tablet.wait_for_state("state.plan?.t === 1")
+        tablet.page.evaluate(RECORD_LABELS)
+        tablet.press_button("Fit")
+        tablet.page.wait_for_function("labels.has('Victim 1, above') && labels.has('Victim 2')")
+        tablet.page.goto("about:blank")
+
+
+@pytest.fixture(scope="module")
+def half_level_run(tmp_path_factory):
+    """Floor 1 ends at x = 5. Stairs lead down to a half level at 2.1 m, with a hole at (9, 4)."""
+    boxes = [*list_hall_boxes(14, 8, 6), (0, 3, 2.8, 5, 8, 3)]
+    boxes += [(5, 0, 1.9, 8, 8, 2.1), (10, 0, 1.9, 14, 8, 2.1)]
+    boxes += [(8, 0, 1.9, 10, 3, 2.1), (8, 5, 1.9, 10, 8, 2.1)]
+    boxes += [(5 + 0.3 * i, 6, 2.1, 5.3 + 0.3 * i, 8, 2.85 - 0.15 * i) for i in range(5)]
+    run = fly_boxes(tmp_path_factory.mktemp("half_level"), boxes, "floor_levels_m = [0, 3]\n")
+    for position in ([12, 2, 2.1], [12, 6, 0]):
+        marker = {"floor": 0, "position": position, "kind": "hazard", "text": "Gas"}
+        create_client(run).post("/api/markers", json=marker).raise_for_status()
+    return run
+
+
+def test_marker_is_on_each_plan_that_shows_its_surface(half_level_run, tmp_path, open_page):
+    (path,) = export_map(half_level_run, tmp_path / "map.pdf", floor=1)
+    sheet = subprocess.check_output(["pdftotext", path, "-"], text=True).split("\f")[0]
+    assert re.findall(r"Hazard \d", sheet) == ["Hazard 1"] * 2
+    with serve_finished_run(half_level_run) as url:
+        tablet = open_page(url)
+        tablet.select_floor(1)
+        tablet.page.evaluate(RECORD_LABELS)
+        tablet.press_button("Fit")
+        tablet.page.wait_for_function("labels.has('Hazard 1, floor 0')")
+        assert not tablet.page.evaluate("[...labels].some((text) => text.includes('Hazard 2'))")
+        tablet.page.goto("about:blank")
+
+
+@pytest.mark.parametrize(("x_m", "z_m", "floor"), [(8, 2.25, 1), (8, 0.25, 0), (11, 2.25, 0)])
+def test_collapse_is_of_the_floor_whose_plan_shows_it(half_level_run, monkeypatch, x_m, z_m, floor):
+    change = Change(0, (x_m, 3.0), (x_m + 2, 5.0), 4.0, 30.0, "gone", z_m)
+    monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: [change])
+    (answer,) = create_client(half_level_run).get("/api/changes").json()
+    assert (answer["floor"], answer["level_m"]) == (floor, 3 * floor)
+
+
 def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):
     with serve_finished_run(mezzanine_run) as url:
         tablet = open_page(url)
@@ -212,6 +277,16 @@ def test_page_stays_on_a_deck_that_is_not_on_the_map(mezzanine_run, open_page):
         tablet.wait_for_state("state.plan.t === 1")
         assert tablet.read_state("state.plan.level_m") == pytest.approx(3, abs=0.11)
         assert "Deck" in tablet.page.locator("#decks [aria-pressed=true]").inner_text()
+        tablet.page.goto("about:blank")
+
+
+def test_page_stays_on_a_deck_after_a_reload(mezzanine_run, open_page):
+    with serve_finished_run(mezzanine_run) as url:
+        tablet = open_page(url)
+        tablet.page.locator("#decks button", has_text="Deck").click()
+        tablet.wait_for_state("state.plan?.level_m > 2")
+        tablet.load_page()
+        assert tablet.read_state("state.plan.level_m") > 2
         tablet.page.goto("about:blank")
 
 

@@ -24,6 +24,7 @@ from tilemesh.viewer.annotations import (
     UnknownMarkerError,
 )
 from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.marker_collection import collect_markers
 from tilemesh.viewer.server import create_viewer_hook
 
 
@@ -113,6 +114,29 @@ def test_write_that_only_replicas_hold_survives_a_concurrent_one(swarm, tmp_path
     swarm.exchange_for(30)
     texts = sorted(marker.text for marker in swarm.store.read_markers())
     assert texts == ["knocking"] * is_retry + ["nobody", "three trapped"]
+
+
+def test_collection_restores_what_a_backup_of_the_tablet_lacks(swarm, tmp_path):
+    deleted = swarm.add_marker("mistake")
+    backup_path = shutil.copy(swarm.path, tmp_path / "backup")
+    swarm.store.delete_marker(deleted.id)
+    victim = swarm.add_marker("three trapped")
+    swarm.wait_for_copies()
+    shutil.copy(backup_path, swarm.path)
+    collect_markers([swarm.mission.directory.path], swarm.mission.directory.path)
+    assert swarm.store.read_markers() == [victim]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one new marker changes the digest")
+def test_restarted_tablet_does_not_read_the_markers_that_it_has(swarm):
+    for _ in range(20):
+        swarm.add_marker("copied")
+    swarm.wait_for_copies()
+    swarm.exchange_for(10)
+    swarm.add_marker("uncopied")
+    swarm.restart_node(TABLET_ID)
+    swarm.exchange_for(20)
+    assert not swarm.get_node(TABLET_ID).marker_backup.received_records
 
 
 def test_marker_counts_as_uncopied_while_no_replica_is_in_reach(swarm):

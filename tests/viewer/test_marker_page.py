@@ -354,3 +354,25 @@ def test_second_tap_corrects_a_move(tablet):
     assert tablet.page.locator("textarea").input_value() == "trapped"
     save_note(tablet)
     assert [round(marker["position"][0]) for marker in tablet.fetch_json("markers")] == [14]
+
+
+def test_draft_keeps_its_content_after_a_conflict_with_an_older_revision(tablet):
+    old = {"id": 1, "t": 0, "floor": 0, "position": [4, 4, 0], "kind": "note", "revision": 1}
+    old["text"] = "Nobody found."
+    base, requests = old | {"kind": "victim", "text": "Three trapped.", "revision": 2}, []
+
+    def answer_request(route):
+        requests.append(route.request.post_data_json)
+        route.fulfill(**{"status": 204} if len(requests) > 1 else {"status": 409, "json": old})
+
+    tablet.page.route("**/api/markers/1?*", answer_request)
+    tablet.page.evaluate(
+        """async (base) => {
+            const { createDraft, submitDraft } = await import("/js/drafts.js");
+            await submitDraft({ ...createDraft(base), text: `${base.text} Bring a saw.` });
+        }""",
+        base,
+    )
+    assert [(r["revision"], r["kind"], r["text"]) for r in requests] == [
+        (revision, "victim", "Three trapped. Bring a saw.") for revision in (2, 1)
+    ]

@@ -46,6 +46,26 @@ def test_growth_of_a_dismissed_change_is_announced(open_page, live_url, area_m2,
     assert is_visible == is_announced
 
 
+@pytest.mark.parametrize(
+    "fields", [{"minimum": [4, 4], "maximum": [6, 6]}, {"z_m": 0}], ids=["within", "below"]
+)
+def test_dismissal_hides_no_other_change_in_its_box(open_page, live_url, fields):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    change = {"minimum": [1, 1], "maximum": [7, 6], "area_m2": 9, "t": 50, "floor": 0, "z_m": 2.5}
+    changes = [change | {"tiles": [0], "versions": [1]}]
+    tablet.page.route("**/api/changes*", lambda route: route.fulfill(json=changes))
+    status["tile_sequences"][0] += 1
+    tablet.page.tap("#change-dismiss")
+    changes.insert(0, changes[0] | fields | {"area_m2": 4, "t": 90})
+    status["tile_sequences"][0] += 1
+    tablet.wait_for_state("state.changes.length === 2")
+    banner = tablet.page.locator("#change-banner")
+    text = banner.inner_text() if banner.is_visible() else ""
+    tablet.page.unroute_all(behavior="wait")
+    assert " 4 m²" in text.replace("\xa0", " ")
+
+
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_recovery_dialog_says_whether_the_shown_map_stays(open_page, live_url, is_wiped):
     tablet = open_page(live_url)

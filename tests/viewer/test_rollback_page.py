@@ -56,6 +56,27 @@ def test_column_with_a_missing_and_a_newer_tile_shows_the_greater_hazard(
     assert spaces == [expected_space]
 
 
+@pytest.mark.parametrize(
+    ("cached_space", "expected_space"), [(Space.FREE, Space.UNKNOWN), (Space.HOLE, Space.HOLE)]
+)
+def test_cached_plan_does_not_stand_for_a_lost_newer_version(
+    open_page, live_url, cached_space, expected_space
+):
+    tablet = open_page(live_url)
+    status, plan = override_status(tablet), tablet.fetch_json("floors/0/plan")
+    tablet.page.route("**/api/floors/0/plan*", lambda route: route.fulfill(json=plan))
+    fill_plan(plan, cached_space)
+    for is_lost in (False, True):
+        if is_lost:
+            record_higher_versions(tablet)
+        plan["t"] += 1
+        status["tile_sequences"][plan["tiles"][0]] += 1
+        tablet.wait_for_state(f"state.plan.t === {plan['t']}")
+    spaces = tablet.read_state("[...new Set(state.plan.spaces)]")
+    tablet.page.unroute_all(behavior="wait")
+    assert spaces == [expected_space]
+
+
 @pytest.mark.parametrize("scope", ["All floors", "This floor"])
 def test_export_of_older_versions_is_refused(open_page, live_url, scope):
     tablet = open_page(live_url)

@@ -25,11 +25,13 @@ from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
 
-_MIN_FLOOR_DISTANCE_M: Final = 1.1
+MIN_FLOOR_DISTANCE_M: Final = 1.1
 """A surface that is nearer to a floor's level is a slope, an obstacle or a drop on that plan."""
 _MIN_DECK_DISTANCES_M: Final = (0.6, 0.25)
 """Between two decks; the second applies to a surface that the other decks' plans omit too."""
 _MIN_AREA_M2: Final = 20.0
+_MIN_PART_AREA_M2: Final = 2.0
+"""A smaller surface counts if this much of it stands and has fallen; debris may cover the rest."""
 _FALLEN_WEIGHT: Final = 2.0
 """Of fallen surface in a deck's area, since an announced change omits its ragged border."""
 _WINDOW_M: Final = 2.25
@@ -51,9 +53,7 @@ def find_decks(
     for min_distance_m in _MIN_DECK_DISTANCES_M:
         plans += [compute_floor_plan(volume, replace(floor, level_m=z_m)) for z_m in levels_m]
         for _, level_m in sorted(_iterate_level_surfaces(volume, plans, is_gone), reverse=True):
-            is_between = (
-                min(level_m - floor.level_m, floor.top_m - level_m) >= _MIN_FLOOR_DISTANCE_M
-            )
+            is_between = min(level_m - floor.level_m, floor.top_m - level_m) >= MIN_FLOOR_DISTANCE_M
             if is_between and all(abs(level_m - other) >= min_distance_m for other in levels_m):
                 levels_m.append(level_m)
         if not levels_m:
@@ -83,7 +83,7 @@ def _iterate_level_surfaces(
     grid, floor, pixel_m = volume.grid, plans[0].floor, plans[0].pixel_m
     first, stop = (
         (z_m - grid.origin[2]) / grid.cell_m
-        for z_m in (floor.level_m + _MIN_FLOOR_DISTANCE_M, floor.top_m - _MIN_FLOOR_DISTANCE_M)
+        for z_m in (floor.level_m + MIN_FLOOR_DISTANCE_M, floor.top_m - MIN_FLOOR_DISTANCE_M)
     )
     size, min_count = round(_WINDOW_M / pixel_m) | 1, _MIN_AREA_M2 / pixel_m**2
     lower_m = np.full(plans[0].spaces.shape, np.nan)
@@ -93,6 +93,8 @@ def _iterate_level_surfaces(
         is_top = np.isfinite(tops_m)
         is_fallen = is_gone[:, :, layer].repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
         weights = np.where(is_fallen, _FALLEN_WEIGHT, is_top)
+        if is_fallen.any():
+            yield from _iterate_remnants(tops_m, is_fallen, pixel_m)
         if weights.sum() < min_count:
             continue
         highest_m = ndimage.maximum_filter(np.where(is_top, tops_m, -np.inf), size)
@@ -106,6 +108,19 @@ def _iterate_level_surfaces(
             center_m = grid.origin[2] + (layer + 0.5) * grid.cell_m
             level_m = float(np.median(heights_m)) if len(heights_m) else center_m
             yield float(counts[label] * pixel_m**2), round(level_m, 1)
+
+
+def _iterate_remnants(
+    tops_m: NDArray[np.float64], is_fallen: NDArray[np.bool_], pixel_m: float
+) -> Iterator[tuple[float, float]]:
+    """Yield the area and level of each level surface beside a fallen one, whatever its width."""
+    is_top, min_count = np.isfinite(tops_m), _MIN_PART_AREA_M2 / pixel_m**2
+    labels = ndimage.label(ndimage.binary_dilation(is_top | is_fallen))[0]
+    for label in np.flatnonzero(np.bincount(labels[is_fallen]) >= min_count):
+        if len(heights_m := tops_m[(labels == label) & is_top]) >= min_count:
+            level_m = float(np.median(heights_m))
+            if np.mean(np.abs(heights_m - level_m) <= _MAX_RISE_M / 2) >= _MIN_MAPPED_SHARE:
+                yield len(heights_m) * pixel_m**2, round(level_m, 1)
 
 
 def _measure_hidden_tops(volume: Volume, plan: FloorPlan, layer: int) -> NDArray[np.float64]:

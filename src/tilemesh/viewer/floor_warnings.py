@@ -44,7 +44,7 @@ def list_record_warnings(snapshot: Snapshot) -> list[str]:
 def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
     """Return the most severe warning first."""
     trust, readiness = tablet_map.get_trust(snapshot), tablet_map.get_readiness(snapshot, floor)
-    changes = [c for c in tablet_map.changes.list_changes(snapshot) if c.floor == floor.index]
+    changes = [c for c in tablet_map.list_changes(snapshot) if c.floor == floor.index]
     warnings = list_record_warnings(snapshot)
     if failure := snapshot.storage_failure:
         warnings.append(f"The map is frozen, since the tablet cannot store updates: {failure}.")

@@ -1,11 +1,17 @@
-"""Merges the markers of all hosts that ran the tablet. Unlike tiles, no replica may hold them."""
+"""Merges the markers of all hosts that ran the tablet, and their copies on replicas."""
 
 import shutil
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
-from tilemesh.protocol.marker_messages import MarkerRecord
+from tilemesh.protocol.marker_messages import MarkerRecord, RecordSet
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
+from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
+from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.store import MARKERS
+from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.runtime.tablet_views import TABLET_NAME
 from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
@@ -21,7 +27,7 @@ def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> Non
     mission_id = output.read_plan().mission_id
     store = AnnotationStore(output.get_node_directory(TABLET_NAME), mission_id)
     telemetry = [read_complete_lines(source.get_telemetry_path(TABLET_NAME)) for source in sources]
-    records: list[MarkerRecord] = []
+    records = list(_iterate_copies(output))
     unordered_markers: list[Marker] = []
     for source, lines in zip(sources, telemetry, strict=True):
         source_store = AnnotationStore(source.get_node_directory(TABLET_NAME), mission_id)
@@ -35,8 +41,27 @@ def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> Non
             if source_store.read_marker_list().is_damaged:
                 _keep_damaged_file(source_store.directory, store.directory)
     if not (known_records := set(store.read_records().values())).issuperset(records):
+        store.directory.mkdir(exist_ok=True)
         store.merge_records(records, known_records.union(records))
     store.add_missing_markers(unordered_markers)
+
+
+def _iterate_copies(directory: RunDirectory) -> Iterator[MarkerRecord]:
+    """Skip damage, another mission's disk and the formats without markers."""
+    plan = directory.read_plan()
+    for node_id in range(1, plan.replica_count + 1):
+        if not (path := directory.get_database_path(plan.get_node_name(node_id))).exists():
+            continue
+        with (
+            suppress(ForeignDataError, *DATABASE_ERRORS),
+            closing(connect_read_only(path)) as database,
+        ):
+            check_owner(database, create_owner(plan, node_id))
+            query = "SELECT key FROM markers WHERE slot = ?"
+            for (key,) in database.execute(query, (RecordSet.MARKERS.value,)):
+                with suppress(CorruptRecordError):
+                    if record := MARKERS.read(database, RecordSet.MARKERS.value, key):
+                        yield record
 
 
 def _keep_damaged_file(source: Path, destination: Path) -> None:

@@ -7,15 +7,23 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Final
 
+import numpy as np
+
 from tilemesh.graphics.pictures import Camera, join_surfaces
 from tilemesh.graphics.pinhole import Pixels
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.atlas import load_atlas_kernels
-from tilemesh.viewer.changes import ChangeLog
-from tilemesh.viewer.decks import find_decks
-from tilemesh.viewer.floor_plan import FloorPlan, compute_floor_plan, list_source_tiles
+from tilemesh.viewer.changes import Change, ChangeLog
+from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M, find_decks
+from tilemesh.viewer.floor_plan import (
+    WALKABLE_SPACES,
+    FloorPlan,
+    Space,
+    compute_floor_plan,
+    list_source_tiles,
+)
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
 from tilemesh.viewer.readiness import Readiness, assess_readiness, combine_readiness
@@ -125,6 +133,34 @@ class TabletMap:
             decks = [floor, *(d for d in decks if d.level_m <= z_m + _DECK_TOLERANCE_M)]
             floor = min(decks, key=lambda deck: abs(deck.level_m - z_m))
         return self.get_floor_plan(snapshot, floor)
+
+    def measure_height(
+        self, snapshot: Snapshot, floor: Floor, position: Vector
+    ) -> tuple[float, bool]:
+        """Return how far `position` is above the plan of `floor`, and whether that is walkable."""
+        plan = self.get_floor_plan(snapshot, floor)
+        indices = np.subtract(position, self.grid.origin)[:2] // plan.pixel_m
+        pixel = tuple(np.clip(indices.astype(int), 0, np.subtract(plan.spaces.shape, 1)))
+        height_m = position[2] - floor.level_m - float(plan.elevation_m[pixel])
+        return height_m, plan.spaces[pixel] in WALKABLE_SPACES
+
+    def list_changes(self, snapshot: Snapshot) -> list[Change]:
+        """A sunken half level's collapse is of the floor above, whose plan alone shows it."""
+        return [
+            replace(change, floor=change.floor + self._is_sunken(snapshot, change))
+            for change in self.changes.list_changes(snapshot)
+        ]
+
+    def _is_sunken(self, snapshot: Snapshot, change: Change) -> bool:
+        if change.kind != "gone" or change.floor + 1 == len(self.floors):
+            return False
+        if (floor := self.floors[change.floor + 1]).level_m - change.z_m > MIN_FLOOR_DISTANCE_M:
+            return False
+        plan = self.get_floor_plan(snapshot, floor)
+        corners = np.subtract((change.minimum, change.maximum), self.grid.origin[:2]) / plan.pixel_m
+        (x0, y0), (x1, y1) = corners.round().astype(int)
+        hole_count = np.count_nonzero(plan.spaces[x0:x1, y0:y1] == Space.HOLE)
+        return bool(hole_count * plan.pixel_m**2 >= change.area_m2 / 2)
 
     def get_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:
         """Include the decks of `floor`."""

@@ -25,6 +25,8 @@ So does one that drift may have displaced, and debris only in space that was fre
 _CORE: Final = np.ones((2, 2), bool)
 _SLAB_CELLS: Final = 1.0
 """A cell whose centre is this far below a floor's level was part of its slab."""
+_MIN_LEVEL_GAP_CELLS: Final = 2
+"""Unchanged layers between the changes of two levels."""
 _MIN_DEBRIS_AREA_M2: Final = 2.0
 _MAX_DEBRIS_HEIGHT_M: Final = 1.8
 """Of a cell's centre above its floor's level. Higher up, the underside of ramps is filled late."""
@@ -168,7 +170,20 @@ def _list_areas(
     ]
     for x, y in ndimage.value_indices(labels, ignore_value=0).values():
         columns, z = np.nonzero(is_changed[x, y])
-        yield (x[columns], y[columns], layers[z]), (x, y)
+        for is_selected in _split_levels(columns, z):
+            indices, kept = columns[is_selected], np.unique(columns[is_selected])
+            yield (x[indices], y[indices], layers[z[is_selected]]), (x[kept], y[kept])
+
+
+def _split_levels(columns: NDArray[np.intp], z: NDArray[np.intp]) -> Iterator[_Mask]:
+    """Yield masks of an area's cells, apart for a deck and the floor that lies under it."""
+    is_left, layers = np.ones(len(z), bool), np.unique(z)
+    for layer in layers[:-1][np.diff(layers) > _MIN_LEVEL_GAP_CELLS]:
+        is_lower, is_upper = is_left & (z <= layer), z > layer
+        if min(len(set(columns[mask])) for mask in (is_lower, is_upper)) >= _MIN_COLUMN_COUNT:
+            yield is_lower
+            is_left = is_upper
+    yield is_left
 
 
 def _describe_area(

@@ -262,7 +262,7 @@ def list_changes(
 ) -> list[VersionedChange]:
     """Where surface has gone or debris has appeared, as in a collapse. The latest comes first."""
     grid, changes = tablet_map.grid, []
-    for change in tablet_map.changes.list_changes(snapshot):
+    for change in tablet_map.list_changes(snapshot):
         tiles = [
             tile
             for tile in list_source_tiles(grid, tablet_map.floors[change.floor])

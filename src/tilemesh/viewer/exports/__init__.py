@@ -1,5 +1,6 @@
 """Writes the tablet's map to files, in the format that the file extension names."""
 
+import glob
 import importlib
 import logging
 import math
@@ -63,7 +64,10 @@ def export_map(
             content.check_surface()
         except ValueError as error:
             _logger.warning("%s is empty: %s", output_path, error)
-    return _replace_files(output_path, partial(write_export, content))
+    paths = _replace_files(output_path, partial(write_export, content))
+    if output_path.suffix.lower() in (".pgm", ".yaml"):
+        _remove_stale_decks(paths)
+    return paths
 
 
 def export_picture(
@@ -100,6 +104,15 @@ def write_export(content: ExportContent, path: Path) -> list[Path]:
     module, function = _WRITERS[path.suffix.lower()]
     getattr(importlib.import_module(f"{__name__}.{module}"), function)(content, path)
     return sorted(path.parent.iterdir())
+
+
+def _remove_stale_decks(paths: list[Path]) -> None:
+    """An earlier export's map of a deck that has no plan now would be free where it has fallen."""
+    for path in paths:
+        for other in path.parent.glob(f"{glob.escape(path.stem)}_deck[1-9]{path.suffix}"):
+            if other not in paths:
+                _logger.warning("removed %s, since that deck is not on this map", other)
+                other.unlink()
 
 
 def _log_record_warnings(output_path: Path, snapshot: Snapshot) -> None:

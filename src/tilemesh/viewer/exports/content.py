@@ -16,9 +16,10 @@ from tilemesh.model.surface.extraction import Surface
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
-from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval
+from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval, mark_level_pixels
 from tilemesh.viewer.floor_warnings import find_gap_start, list_record_warnings
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
+from tilemesh.viewer.marker_records import Marker
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
@@ -60,7 +61,8 @@ class ExportContent:
         self.is_single_floor = floor is not None
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
         marker_list = tablet_map.annotations.read_marker_list()
-        self.markers = [marker for marker in marker_list.markers if floor in (None, marker.floor)]
+        self.markers = marker_list.markers
+        self.markers = self.list_markers(floor)
         self.may_lack_markers = marker_list.is_damaged or snapshot.is_fetching_markers
         layers = range(tablet_map.grid.shape[2])
         if floor is not None:  # A face belongs to the floor that it faces, even from the next tile.
@@ -70,6 +72,28 @@ class ExportContent:
         self._tiles = list_layer_tiles(tablet_map.grid, layers)
         if spacing_m:
             self._check_face_count(spacing_m, max_face_count or MAX_FACE_COUNT)
+
+    def list_markers(self, floor_index: int | None) -> list[Marker]:
+        """Include another floor's markers on a half level that a plan of this floor shows too."""
+        if floor_index is None:
+            return self.markers
+        floor = self.map.floors[floor_index]
+        return [
+            marker
+            for marker in self.markers
+            if marker.floor == floor_index
+            or (
+                abs(marker.floor - floor_index) == 1
+                and any(
+                    self.is_on_plan(marker, deck)
+                    for deck in (floor, *self.map.list_decks(self.snapshot, floor))
+                )
+            )
+        ]
+
+    def is_on_plan(self, marker: Marker, floor: Floor) -> bool:
+        height_m, is_walkable = self.map.measure_height(self.snapshot, floor, marker.position)
+        return is_walkable and bool(mark_level_pixels(np.array(height_m, np.float32)))
 
     def read_site_name(self) -> str:
         """Return the scenario's name, or the directory's if only the tablet's files were copied."""
@@ -163,8 +187,7 @@ class ExportContent:
                     if is_offset_applied
                     else list(map(float, marker.position)),
                 }
-                for marker in self.markers
-                if floor in (None, marker.floor)
+                for marker in self.list_markers(floor)
             ],
         }
 

@@ -35,9 +35,10 @@ class NoteList:
     def count_pages(self) -> int:
         return math.ceil(len(self._lines) / _LINES_PER_PAGE)
 
-    def write_floor_notes(self, page: Page, floor_index: int) -> None:
+    def write_floor_notes(self, page: Page, markers: list[Marker]) -> None:
         """Fill the rest of `page`, and say so if the notes do not all fit."""
-        lines = [line for line in self._lines if line.marker.floor == floor_index]
+        marker_ids = {marker.id for marker in markers}
+        lines = [line for line in self._lines if line.marker.id in marker_ids]
         if len(lines) > page.count_free_lines():
             text = "… continued in the list of markers on the last pages"
             lines[page.count_free_lines() - 1 :] = [_Line(lines[-1].marker, text, is_heading=True)]

@@ -16,6 +16,7 @@ from matplotlib.transforms import ScaledTranslation
 from scipy import ndimage
 
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
+from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.printed_notes import NoteList, format_clock
 from tilemesh.viewer.exports.printed_page import (
@@ -84,7 +85,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
                 page.write_line(line, weight="bold")
             _draw_plan(page, content, floor, scale)
             _draw_legend(page)
-            notes.write_floor_notes(page, floor.index)
+            notes.write_floor_notes(page, content.list_markers(floor.index))
             pdf.savefig(page.figure)
         notes.write_pages(pdf, footers)
     path.write_bytes(buffer.getvalue())
@@ -154,7 +155,7 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     for tile in _list_stale_tiles(content, floor):
         origin = grid.get_tile_origin(tile)[:2]
         axes.add_artist(Rectangle(origin, *grid.tile_size_m[:2], zorder=2, **_STALE_STYLE))
-    for change in content.map.changes.list_changes(content.snapshot):
+    for change in content.map.list_changes(content.snapshot):
         if change.floor == floor.index:
             size_m = np.subtract(change.maximum, change.minimum)
             axes.add_artist(Rectangle(change.minimum, *size_m, **_CHANGE_STYLE))
@@ -205,13 +206,18 @@ def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
     if find_floor_index(layout, layout.entrance[2]) == floor.index and not floor.deck:
         symbols.append(Symbol(layout.entrance[:2], "Entrance", "Entrance"))
     for marker in content.markers:
+        kind = marker.kind.capitalize()
+        label = f"{kind} {marker.id}"
         if marker.floor == floor.index:
-            kind = marker.kind.capitalize()
-            label = f"{kind} {marker.id}"
             base = content.map.floors[floor.index]
             deck = content.map.select_plan(content.snapshot, base, marker.position[2]).floor.deck
+            height_m = content.map.measure_height(content.snapshot, floor, marker.position)[0]
             if deck != floor.deck:
                 label += ", above" if deck > floor.deck else ", below"
+            elif min(height_m, marker.position[2] - floor.level_m) >= MIN_FLOOR_DISTANCE_M:
+                label += ", above"
+            symbols.append(Symbol(marker.position[:2], kind, label))
+        elif content.is_on_plan(marker, floor):
             symbols.append(Symbol(marker.position[:2], kind, label))
     return symbols
 

@@ -134,7 +134,9 @@ export async function submitDraft(draft) {
   const stored = marker && encodeContent(marker);
   // Revisions skip numbers after the tablet's restart, so the base itself can be a conflict.
   const ownContents = [...draft.attempts, draft.base && encodeContent(draft.base)];
-  if (marker && stored !== encoded && ownContents.includes(stored)) {
+  // A lower revision is no other operator's edit: the tablet has started with an old disk.
+  const isRolledBack = marker?.revision < draft.base?.revision;
+  if (marker && stored !== encoded && (isRolledBack || ownContents.includes(stored))) {
     draft.base = marker;
     marker = await sendContent(draft, content);
   }

@@ -6,6 +6,7 @@ import { state } from "./store.js";
 const RASTERS = { spaces: Uint8Array, headroom_dm: Uint8Array, elevation_dm: Int8Array };
 /** By `Space`: unknown, free, blocked, hole, low and slope. */
 const HAZARD_RANKS = [3, 0, 4, 5, 2, 1];
+const MIN_DECK_HEIGHT_M = 1.1;
 
 export function decodePlan(response) {
   const plan = { ...response };
@@ -57,6 +58,16 @@ export function revertTiles(plan, previous, olderTiles) {
   }
 }
 
+/** Makes the walkable pixels over `tiles` unknown, since their lost versions were never drawn. */
+export function hideMissedTiles(plan, tiles) {
+  for (const column of listColumns(tiles)) {
+    for (const index of listPixelIndices(plan, column)) {
+      if (HAZARD_RANKS[plan.spaces[index]] > HAZARD_RANKS[0]) continue;
+      for (const name in RASTERS) plan[name][index] = 0;
+    }
+  }
+}
+
 /** Returns the legend entry, headroom and surface height at (x, y), which is within the grid. */
 export function readPixel(plan, [x, y]) {
   const { origin, legend } = state.layout;
@@ -85,6 +96,22 @@ export function listDeckLevels(plan) {
 export function findDeckLevel(plan, z) {
   const levelsM = listDeckLevels(plan).filter((levelM) => levelM <= z + LEVEL_TOLERANCE_M);
   return levelsM.sort((a, b) => Math.abs(a - z) - Math.abs(b - z))[0] ?? null;
+}
+
+/** Returns whether `position` is on walkable surface of the selected plan, whatever its floor. */
+export function isOnPlan(position) {
+  const { plan } = state;
+  if (plan?.floor !== state.floor || findColumn(position) === null) return false;
+  const { headroomM, z } = readPixel(plan, position);
+  return headroomM > 0 && Math.abs(z - position[2]) <= LEVEL_TOLERANCE_M;
+}
+
+/** Like `findDeckSide`, but a marker's deck need not have a plan, as when debris has covered it. */
+export function findMarkerSide(marker) {
+  const [{ plan }, { floor, position }] = [state, marker];
+  if (plan?.floor !== floor || findColumn(position) === null) return null;
+  const z = Math.max(readPixel(plan, position).z, getPlanLevel(plan));
+  return findDeckSide(marker) ?? (position[2] - z >= MIN_DECK_HEIGHT_M ? "above" : null);
 }
 
 /** Returns "above" or "below" for a point of the selected floor that is on another of its plans. */

@@ -4,6 +4,7 @@ import { state, updateState, watchState } from "./store.js";
 
 const KEYS = [
   "floor",
+  "deckLevelM",
   "view",
   "tool",
   "atS",

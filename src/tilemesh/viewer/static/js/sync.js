@@ -2,7 +2,7 @@
 
 import { abortReads, fetchJson } from "./api.js";
 import { TileState } from "./grid.js";
-import { decodePlan, listDeckLevels, revertTiles } from "./plan_data.js";
+import { decodePlan, hideMissedTiles, listDeckLevels, revertTiles } from "./plan_data.js";
 import { state, updateState, watchState } from "./store.js";
 import { createTask } from "./tasks.js";
 import { listRolledBackTiles, readMinimumVersions, recordVersions } from "./versions.js";
@@ -77,6 +77,7 @@ async function refreshPlan(floor = state.floor, deckLevelM = state.deckLevelM) {
   if (state.layout.is_live && plans.get(key)?.t > plan.t) return; // The final plan came first.
   const olderTiles = listRolledBackTiles(plan.tiles, plan.versions, minimumVersions);
   revertTiles(plan, previous?.level_m === plan.level_m ? previous : undefined, olderTiles);
+  hideMissedTiles(plan, listRolledBackTiles(plan.tiles, plan.shownVersions, minimumVersions));
   recordVersions(plan.tiles, plan.versions);
   plan.contentKey = getDeckContentKey(plan.tiles, status);
   plans.set(key, plan);

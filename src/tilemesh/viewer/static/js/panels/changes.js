@@ -10,15 +10,30 @@ import { showPoint } from "../views/stage.js";
 /** A dismissed change is announced again once its area has grown by this factor or area. */
 const GROWTH_FACTOR = 2;
 const GROWTH_M2 = 2;
+const MAX_HEIGHT_SHIFT_M = 1;
 
-function isDismissed({ floor, kind, minimum, maximum, area_m2: areaM2 }) {
-  return state.dismissedChanges.some(
-    (other) =>
-      other.floor === floor &&
-      other.kind === kind &&
-      areaM2 < Math.min(GROWTH_FACTOR * other.area_m2, other.area_m2 + GROWTH_M2) &&
-      [0, 1].every((i) => minimum[i] < other.maximum[i] && other.minimum[i] < maximum[i]),
-  );
+/** Returns the intersection of two changes' boxes over their union; 0 if they are on two plans. */
+function computeOverlap(first, second) {
+  if (first.floor !== second.floor || first.kind !== second.kind) return 0;
+  if (Math.abs(first.z_m - second.z_m) > MAX_HEIGHT_SHIFT_M) return 0;
+  const computeArea = (a, b) =>
+    [0, 1]
+      .map((i) => Math.min(a.maximum[i], b.maximum[i]) - Math.max(a.minimum[i], b.minimum[i]))
+      .reduce((area, side) => area * Math.max(side, 0), 1);
+  const shared = computeArea(first, second);
+  return shared / (computeArea(first, first) + computeArea(second, second) - shared);
+}
+
+/** A dismissal covers one change only, since a later collapse may lie within that one's box. */
+function isDismissed(change) {
+  return state.dismissedChanges.some((dismissed) => {
+    const overlap = computeOverlap(dismissed, change);
+    return (
+      overlap > 0 &&
+      state.changes.every((other) => computeOverlap(dismissed, other) <= overlap) &&
+      change.area_m2 < Math.min(GROWTH_FACTOR * dismissed.area_m2, dismissed.area_m2 + GROWTH_M2)
+    );
+  });
 }
 
 function hasDrift({ tiles }) {

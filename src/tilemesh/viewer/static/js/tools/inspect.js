@@ -12,7 +12,7 @@ import {
 } from "../dom.js";
 import { formatArea, formatClearance, formatDuration, formatShare } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
-import { findDeckSide, readPixel } from "../plan_data.js";
+import { findDeckSide, findMarkerSide, readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
@@ -115,7 +115,8 @@ function createMarkerCards({ floor, position: [x, y] }) {
     .filter((marker) => marker.floor === floor && isNear(marker))
     .map((marker) => {
       const note = createElement("p", { className: "note", dir: "auto" }, marker.text);
-      return createCard("", `${MARKER_KINDS[marker.kind].label} ${marker.id}`, note);
+      const title = [`${MARKER_KINDS[marker.kind].label} ${marker.id}`, findMarkerSide(marker)];
+      return createCard("", title.filter(Boolean).join(", "), note);
     });
 }
 

@@ -4,7 +4,7 @@
 // `isFloorShown(floor)`.
 
 import { formatClearance, formatClock, formatLength } from "../format.js";
-import { findDeckSide, findPointFloor } from "../plan_data.js";
+import { findDeckSide, findMarkerSide, findPointFloor, isOnPlan } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
 import {
@@ -63,7 +63,7 @@ export class Overlay {
     if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
     for (const marker of status.markers) {
       const { label, color } = MARKER_KINDS[marker.kind];
-      this.#drawPoint(drawDot, marker, color, `${label} ${marker.id}`);
+      this.#drawPoint(drawDot, marker, color, `${label} ${marker.id}`, findMarkerSide(marker));
     }
     for (const draft of state.drafts) {
       this.#drawPoint(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
@@ -72,9 +72,10 @@ export class Overlay {
     this.#labels.drawLabels();
   }
 
-  /** Draws at a point if its floor is shown. The label names any floor but the selected one. */
+  /** Draws at a point if its floor or surface is shown. The label names any floor but the selected one. */
   #drawSymbol(draw, { position, floor = findPointFloor(position) }, color, text) {
-    const point = this.#view.isFloorShown(floor) && this.#view.projectPoint(position);
+    const isShown = this.#view.isFloorShown(floor) || isOnPlan(position);
+    const point = isShown && this.#view.projectPoint(position);
     if (!point) return;
     draw?.(this.#context, point, color);
     if (text)
@@ -82,8 +83,8 @@ export class Overlay {
   }
 
   /** Like `#drawSymbol`, but the label also says if `point` is on another deck of its floor. */
-  #drawPoint(draw, point, color, text) {
-    this.#drawSymbol(draw, point, color, [text, findDeckSide(point)].filter(Boolean).join(", "));
+  #drawPoint(draw, point, color, text, deckSide = findDeckSide(point)) {
+    this.#drawSymbol(draw, point, color, [text, deckSide].filter(Boolean).join(", "));
   }
 
   #drawPath(positions, ...style) {
