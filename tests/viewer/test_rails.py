@@ -1,5 +1,7 @@
 """A rail that ends in the air continues unseen, and one that ends at a post does not."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -112,9 +114,6 @@ def test_low_rail_at_the_edge_of_a_step_is_blocked_on_the_plan(rail_x, step_m):
     assert not is_blocked[:, 24:].any()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="parts of a rail of 0.5 m are mapped 0.1 m too low"
-)
 def test_no_route_crosses_a_rail_whose_top_is_partly_mapped_too_low():
     building = build_rail(0, 0.7, (5, 7))
     building.add_box((6.1, 5, 0.45), (6.14, 7, 0.55))
@@ -167,3 +166,29 @@ def test_narrow_door_on_a_step_with_stray_patches_has_a_route():
     for y, top_m in ((5.05, 0.57), (5.3, 0.63)):
         building.add_box((6.01, y, 0), (6.05, y + 0.04, top_m))
     assert building.find_route(PERSON, 0, 11, 6).reason is None
+
+
+@pytest.mark.parametrize("step_m", [0.28, 0.35])
+@pytest.mark.parametrize("flanks_m", [(0.44,) * 4 + (0.9, 0.1, 0.82), (0.3,) * 5 + (0.9, 0.9)])
+def test_no_route_crosses_a_low_rail_that_the_probe_lines_take_for_floor(step_m, flanks_m):
+    """The probe lines meet patches at `flanks_m` along a rail of 0.62 m."""
+    building, reasons = BoxMap(), []
+    building.add_box((6.25, 0, 0), (12, 12, 0.15 + step_m))
+    for _ in range(2):
+        planner = RoutePlanner(building.volume, PERSON)
+        reasons.append(planner.find_route((11, 6, 1.3), building.compute_plan(0), 2, 6, {}).reason)
+        building.add_box((6.01, 0, 0.55), (6.04, 12, 0.77))
+        for y, flank_m in zip(np.arange(0.05, 12, 0.25), itertools.cycle(flanks_m)):
+            building.add_box((6.05, y, 0.1 + flank_m), (6.2, y + 0.15, 0.15 + flank_m))
+    assert reasons == [None, "no_connection"]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="single patches of a low rail look like noise"
+)
+def test_no_route_crosses_a_low_rail_of_which_only_single_patches_are_mapped():
+    building = BoxMap()
+    building.add_box((6.25, 0, 0), (12, 12, 0.45))
+    for y in np.arange(0.05, 12, 1):
+        building.add_box((6.01, y, 0.61), (6.05, y + 0.04, 0.67))
+    assert building.find_route(PERSON, 0, 11, 6).reason is not None

@@ -59,6 +59,8 @@ _MAX_EDGE_M: Final = 0.53
 """MAX_CLIMB_M, and the error of two mapped heights."""
 _MIN_BARRIER_M: Final = 0.35
 """The patch of a riser ends less than this above its tread."""
+_MAX_LOW_RAIL_M: Final = 0.72
+"""A higher obstacle may be the jamb of a door, whose step has stray patches."""
 _MAX_OBSTACLE_M: Final = 0.6
 """Surface this far above a pixel's floor is a railing or a wall, and less may be a riser."""
 
@@ -110,7 +112,9 @@ def build_graph(
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
             bottoms = floors = _filter_floors(floors, links, rough_nodes)
-        _remove_obstructed_floors(floors, obstacles, links)
+        _remove_obstructed_floors(
+            floors, _open_floors(floors, links, rough_nodes), obstacles, links
+        )
         _remove_rounded_edges(floors, links, rough_nodes)
         _unlink_steep_runs(floors, links, rough_nodes, spacing_m)
     else:
@@ -279,29 +283,64 @@ def _filter_floors(
 
 
 @compile_kernel(nogil=True)
+def _open_floors(
+    floors: NDArray[np.float32], links: NDArray[np.int8], nodes: NDArray[np.int64]
+) -> NDArray[np.float32]:
+    """Return the morphological opening of `floors` at `nodes`, which removes narrow ridges.
+
+    A probe line that meets a low rail takes it for the floor.
+    """
+    eroded, opened = floors.copy(), floors.copy()
+    for row in range(len(nodes)):
+        x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
+        eroded[x, y, z] = _measure_ground(floors, links, x, y, z, 1)[0]
+    for row in range(len(nodes)):
+        x, y, z = nodes[row, 0], nodes[row, 1], nodes[row, 2]
+        opened[x, y, z] = min(floors[x, y, z], _measure_ground(eroded, links, x, y, z, 1)[1])
+    return opened
+
+
+@compile_kernel(nogil=True)
 def _remove_obstructed_floors(
-    floors: NDArray[np.float32], obstacles: NDArray[np.float32], links: NDArray[np.int8]
+    floors: NDArray[np.float32],
+    grounds: NDArray[np.float32],
+    obstacles: NDArray[np.float32],
+    links: NDArray[np.int8],
 ) -> None:
     """Remove the nodes under a wall, a rail, or a barrier on the edge of a step."""
-    original = floors.copy()
+    original, rail_nodes = floors.copy(), []
+    may_be_rail = np.zeros(floors.shape, np.bool_)
     for x, y, z in np.ndindex(floors.shape):
         top, floor, adjacent_count = obstacles[x, y, z], floors[x, y, z], 0
-        if not top - floor > MIN_LOW_BARRIER_M:
+        if not top - grounds[x, y, z] > MIN_LOW_BARRIER_M:
             continue
         for move in range(UP):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
                 adjacent_count += obstacles[x + dx, y + dy, z + dz] > top - _FLAT_TOLERANCE_M
         low, high = _measure_ground(original, links, x, y, z, 1)
-        far_low, far_high = _measure_ground(original, links, x, y, z, STEP_RADIUS_PIXELS)
+        far_low, far_high = _measure_ground(grounds, links, x, y, z, STEP_RADIUS_PIXELS)
         if far_high - far_low < MAX_CLIMB_M:  # At most one step is near, and so no stairs.
-            is_barrier = top - high > MIN_LOW_BARRIER_M and top - low > MAX_CLIMB_M
+            foot, tread = _measure_ground(grounds, links, x, y, z, 1)
+            is_barrier = top - tread > MIN_LOW_BARRIER_M and top - foot > MAX_CLIMB_M
             is_barrier &= adjacent_count >= 1
+            may_be_rail[x, y, z] = top - tread > MIN_LOW_BARRIER_M and top - foot > _MIN_BARRIER_M
+            if is_barrier and top - foot < _MAX_LOW_RAIL_M:
+                rail_nodes.append((x, y, z))
         else:
             is_barrier = top - high > _MIN_BARRIER_M and top - low >= _MAX_OBSTACLE_M
             is_barrier &= adjacent_count >= 2  # Treads have stray patches, but not in a line.
         if is_barrier or top - high > MAX_CLIMB_M or top - floor >= _MAX_OBSTACLE_M:
             floors[x, y, z] = np.nan
+    # A low rail continues where the model has its top lower than MAX_CLIMB_M.
+    while rail_nodes:
+        x, y, z = rail_nodes.pop()
+        for move in range(UP):
+            dz = links[x, y, z, move]
+            node = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], z + dz
+            if dz != NO_LINK and may_be_rail[node] and not math.isnan(floors[node]):
+                floors[node] = np.nan
+                rail_nodes.append(node)
 
 
 @compile_kernel(nogil=True)
