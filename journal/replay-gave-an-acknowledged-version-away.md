@@ -11,6 +11,9 @@ first was then recovered. `replay --json` listed the uncommitted deltas under th
 epoch, as clients see them. The tiles are still rebuilt from each log alone. Numbering by the survivor's commit index was rejected: a
 follower learns of commits late, so deltas would often lose the version of their acknowledgement.
 
+**A second path.** Seed 9470002 of the fault search with recoveries left a former member that had applied such an entry, but had no entry of the
+recovery's epoch. A log now takes its numbers from the one with the latest epoch that continues it.
+
 **Cost.** `replay` reads the histories of a run with a recovery. The checker no longer accepts a superseded log's entry for an applied version.
 
 **Test.** `tests/nodes/test_replayed_versions.py`, which failed before.

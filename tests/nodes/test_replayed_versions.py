@@ -1,13 +1,33 @@
 """`replay` names a version as the clients saw it, also after a recovery."""
 
+import sqlite3
+from contextlib import closing
+
+import pytest
+
 from tests.nodes.test_recovery import SWARM, find_busiest_shard
 from tests.nodes.test_restoration_after_recovery import require_precondition
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import GroupMessage
+from tilemesh.replication.storage import store
 
 
-def test_uncommitted_entries_of_a_survivor_take_no_acknowledged_version(start_swarm):
+def cut_log_before_recovery(path, shard):
+    """Leave what a former member has that applied the survivor's log, but got no later entry."""
+    with closing(sqlite3.connect(path)) as database, database:
+        index = next(i for i, e in store.read_entries(database, shard) if get_term_epoch(e.term))
+        store.LOG.delete_from(database, shard, index)
+        record = store.read_shard_record(database, shard)
+        record.applied_index = index - 1
+        store.SHARDS.write(database, shard, 0, record)
+
+
+@pytest.mark.parametrize("has_former_member", [False, True])
+def test_uncommitted_entries_of_a_survivor_take_no_acknowledged_version(
+    start_swarm, has_former_member
+):
     swarm = start_swarm(*SWARM, "duration_s=70", "merge.send_redundant=true")
     swarm.run_for(30)
     shard, (survivor, *_) = find_busiest_shard(swarm)
@@ -31,6 +51,9 @@ def test_uncommitted_entries_of_a_survivor_take_no_acknowledged_version(start_sw
     swarm.accept_delivery = lambda envelope: True
     swarm.run_for(20)
     swarm.drain()
+    if has_former_member:
+        swarm.simulator.kill_node(survivor)
+        cut_log_before_recovery(swarm.mission.get_database_path(survivor), shard)
     acknowledged = {
         (ack["tile"], ack["version"]): ack["delta"] for ack in swarm.read_history("ack")
     }

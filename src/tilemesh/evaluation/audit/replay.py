@@ -181,6 +181,20 @@ class TileReplays:
     def list_applied(self, name: str) -> list[Submit]:
         return self.replays[name].applied[: self.get_version(name)]
 
+    def find_continuation(self, name: str) -> TileReplay:
+        """Return the replay with the latest epoch that begins with all that `name` has processed.
+
+        A former member may have applied entries that a recovery has committed, and lack its epoch.
+        """
+        log = self.logs[name]
+        continuations = (
+            replay
+            for replay in (self.replays[name], *self.replays.values())
+            if replay.submits[: log.committed_count] == log.submits[: log.committed_count]
+            and replay.epoch_starts.items() >= log.epoch_starts.items()
+        )
+        return max(continuations, key=lambda replay: max(replay.epoch_starts))
+
     def find_mismatches(self) -> Iterator[str]:
         """Describe each replica whose stored tile is not what its log produces."""
         for name, log in self.logs.items():
@@ -212,14 +226,14 @@ def replay_run(path: str | Path) -> ReplayResult:
     def replay_tile(tile: int) -> tuple[list[AppliedDelta], list[str]]:
         replays = TileReplays(model, plan, tile, logs.tiles[tile])
         versions = {
-            replay: replay.list_versions(tile_events.get(tile, ()))
-            for replay in set(replays.replays.values())
+            name: replays.find_continuation(name).list_versions(tile_events.get(tile, ()))
+            for name in replays.replays
         }
         applied = [
             AppliedDelta(
                 name,
                 tile,
-                versions[replay][version - 1],
+                versions[name][version - 1],
                 str(submit.delta_id),
                 submit.base_version,
                 submit.sample_count,
