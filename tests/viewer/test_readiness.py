@@ -3,7 +3,9 @@ import pytest
 
 from tests.viewer.box_maps import ENTRANCE, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE, TileGrid
+from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.readiness import assess_readiness
+from tilemesh.viewer.tile_geometry import FLOOR
 
 
 def assess_ground_floor(box_map):
@@ -163,4 +165,15 @@ def test_sealed_space_smaller_than_a_flat_counts_as_solid(floor):
 def test_roof_of_a_lower_wing_is_no_sealed_wing_once_open_air_is_seen_above_it():
     box_map = build_sealed_wing(1, 4)
     box_map.volume.cells[14:, 8:16, 8:10] = CELL_FREE
+    assert assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE).is_complete
+
+
+def test_parapet_over_a_door_is_blocked_and_no_opening():
+    box_map = BoxMap(openings=[(0, 0, 4.5, 12)])
+    box_map.erase_box((0, 0, 5.5), (12, 12, 6))
+    box_map.erase_box((0, 0, 2.5), (4, 12, 6))
+    box_map.add_wall(4, door_y=4, door_width_m=4)
+    box_map.add_box((4, 0, 2.1), (4.5, 12, 4.2))
+    box_map.volume.crossings[16:18, :, 5:, FLOOR] = 0  # The probe lines miss its narrow top.
+    assert box_map.get_space(1, 4.1, 6) == Space.BLOCKED
     assert assess_readiness(box_map.volume, box_map.compute_plan(1), ENTRANCE).is_complete

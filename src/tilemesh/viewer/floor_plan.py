@@ -139,7 +139,9 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     _classify_off_level_surfaces(spaces, elevation)
     is_void &= spaces == Space.BLOCKED
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
+    is_parapet = (spaces == Space.HOLE) & _mark_walls(cells, crossings, level, cell_m)
     _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
+    spaces[is_parapet & (spaces == Space.UNKNOWN)] = Space.BLOCKED
     _block_obstacles(spaces, elevation, obstacle)
     floors = level + elevation / cell_m
     edge_headroom = (_measure_edge_ceilings(raw_cells, cells, crossings, floors) - floors) * cell_m
@@ -158,6 +160,18 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
 
 def mark_level_pixels(elevation_m: NDArray[np.float32]) -> NDArray[np.bool_]:
     return np.abs(elevation_m) <= _LEVEL_TOLERANCE_M
+
+
+def _mark_walls(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, cell_m: float
+) -> NDArray[np.bool_]:
+    """Mark the pixels that have a mapped face in every cell from `level` to above a person's climb.
+
+    A probe line within a parapet over a door ends at the door's top, which looks like a drop.
+    """
+    layers = slice(max(math.floor(level), 0), math.floor(level + MAX_CLIMB_M / cell_m) + 2)
+    is_wall = (cells[:, :, layers] == CELL_OCCUPIED) & (crossings[:, :, layers, OBSTACLE] > 0)
+    return np.asarray(is_wall.all(axis=2))
 
 
 def _block_obstacles(
