@@ -30,6 +30,8 @@ _MIN_LEVEL_GAP_CELLS: Final = 2
 _MIN_DEBRIS_AREA_M2: Final = 2.0
 _MAX_DEBRIS_HEIGHT_M: Final = 1.8
 """Of a cell's centre above its floor's level. Higher up, the underside of ramps is filled late."""
+_MIN_SIDE_LAYER_COUNT: Final = 2
+"""A rail that is found late fills only one."""
 
 _Mask = NDArray[np.bool_]
 _Times = NDArray[np.float32]
@@ -149,7 +151,9 @@ def find_changes(
                 yield _describe_area(layout, floor, positions, changes, history.freed_s[cells])
         elevations_m = heights_m[layers] - layout.floor_levels_m[floor]
         layers = layers[(elevations_m > grid.cell_m) & (elevations_m <= _MAX_DEBRIS_HEIGHT_M)]
-        for cells, columns in _list_areas(is_filled, layers, False):
+        # Tall debris shows only its sides, which are one column thick.
+        is_side_column = is_filled[:, :, layers].sum(axis=2) >= _MIN_SIDE_LAYER_COUNT
+        for cells, columns in _list_areas(is_filled, layers, is_side_column):
             if len(columns[0]) >= max(_MIN_COLUMN_COUNT, _MIN_DEBRIS_AREA_M2 / grid.cell_m**2):
                 changes = np.full(len(cells[0]), CellChange.FILLED)
                 positions = np.transpose(cells) + first_cell
