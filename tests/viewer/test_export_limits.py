@@ -30,6 +30,13 @@ def test_download_with_too_many_triangles_is_refused(run_directory, monkeypatch)
     assert "limit of 10,000,000 triangles" in response.json()["detail"]
 
 
+def test_download_on_a_full_disk_names_the_cause(run_directory, monkeypatch):
+    monkeypatch.setattr(downloads, "write_export", Mock(side_effect=OSError(28, "No space left")))
+    response = create_client(run_directory).get("/api/exports/map.zip")
+    assert response.status_code == 503
+    assert "No space left" in response.json()["detail"]
+
+
 def test_waiting_exports_block_no_other_request(run_directory, monkeypatch):
     def write_slowly(content, path):
         may_finish.wait()

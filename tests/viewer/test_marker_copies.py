@@ -48,6 +48,7 @@ class MarkerSwarm(Swarm):
             records, copied_records = backup.state
             backup.stored_records = self.store.read_records()
             self.store.merge_records([*records.values(), *backup.received_records], copied_records)
+            backup.merged_records = backup.received_records
             if is_done():
                 return
             assert self.now < end_s
@@ -92,8 +93,10 @@ def test_markers_edits_and_deletions_outlast_the_tablets_disk(swarm, tmp_path, i
     swarm.exchange_until(lambda: swarm.store.read_markers() == expected)
 
 
-@pytest.mark.parametrize("is_retry", [False, True])
-def test_write_that_only_replicas_hold_survives_a_concurrent_one(swarm, tmp_path, is_retry):
+@pytest.mark.parametrize(("is_retry", "is_full"), [(False, False), (True, False), (False, True)])
+def test_write_that_only_replicas_hold_survives_a_concurrent_one(
+    swarm, tmp_path, is_retry, is_full
+):
     """The first disk returns with a record that supersedes the copied one of a dead spare."""
     marker = swarm.add_marker("knocking")
     swarm.wait_for_copies()
@@ -111,6 +114,10 @@ def test_write_that_only_replicas_hold_survives_a_concurrent_one(swarm, tmp_path
         swarm.store.update_marker(marker.id, text="three trapped")
     swarm.wait_for_copies()
     swarm.replace_tablet_disk(first_path)
+    if is_full:  # It reads its file, but stores nothing until it restarts.
+        swarm.get_node(TABLET_ID).marker_backup.stored_records = swarm.store.read_records()
+        swarm.run_for(30)
+        swarm.restart_node(TABLET_ID)
     swarm.exchange_for(30)
     texts = sorted(marker.text for marker in swarm.store.read_markers())
     assert texts == ["knocking"] * is_retry + ["nobody", "three trapped"]

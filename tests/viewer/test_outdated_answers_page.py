@@ -82,6 +82,25 @@ def test_recovery_dialog_says_whether_the_shown_map_stays(open_page, live_url, i
     assert ("keeps what it shows" in text, "only on this page" in text) == (not is_wiped, is_wiped)
 
 
+def test_unlisted_region_is_not_called_healed_before_a_tile_is_current(open_page, live_url):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    region = {"shard": 0, "floors": [0], "minimum": [0, 0, 0], "maximum": [20, 16, 3]}
+    status["stalled_regions"] = [region | {"since_s": 1, "recovery_id": 1}]
+    status["tile_states"] = [1] * len(status["tile_states"])
+    tablet.page.tap("#stall-review")
+    tablet.page.route("**/api/status*", abort_request := lambda route: route.abort())
+    tablet.wait_for_state("!state.isConnected")
+    status["stalled_regions"] = []
+    tablet.page.unroute("**/api/status*", abort_request)
+    tablet.wait_for_state("!state.status.stalled_regions.length")
+    text = tablet.page.locator("#stalls").inner_text()
+    status["tile_states"] = [0] * len(status["tile_states"])
+    expect(tablet.page.locator("#stalls")).to_contain_text("No longer stalled")
+    tablet.page.unroute_all(behavior="wait")
+    assert "Waiting for its replicas" in text
+
+
 def test_edit_of_a_marker_that_a_wipe_has_taken_can_be_saved_as_new(open_page, live_url):
     tablet = open_page(live_url)
     status = override_status(tablet)

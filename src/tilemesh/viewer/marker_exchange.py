@@ -47,8 +47,10 @@ class MarkerExchange:
                 self._annotations.reserve_numbers(reserved_s, is_boot=self._is_booting)
                 self._reserved_s = reserved_s
             self._is_booting = False
-            records = *state.records.values(), *backup.received_records
+            received_records = backup.received_records
+            records = *state.records.values(), *received_records
             self._annotations.merge_records(records, state.copied_records)
+            backup.merged_records = received_records
             if backup.synced_s == self._reserved_s != self._synced_s:
                 self._annotations.end_resync()
                 self._synced_s = self._reserved_s

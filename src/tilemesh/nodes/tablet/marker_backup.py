@@ -65,13 +65,15 @@ class _Holder:
 
 
 class MarkerBackup:
-    """Another thread may assign `stored_records` and read the other public attributes."""
+    """Another thread may assign `stored_records` and `merged_records`, and read the rest."""
 
     def __init__(self, context: NodeContext, record_set: RecordSet) -> None:
         self.stored_records: Mapping[bytes, MarkerRecord] = {}
         self.state = BackupState({}, frozenset())
         self.received_records = frozenset[MarkerRecord]()
         """Every marker record that was read, since a superseded one may be a concurrent edit."""
+        self.merged_records = frozenset[MarkerRecord]()
+        """Those of `received_records` whose content is on the tablet's disk, or was replaced."""
         self.mission_id = context.plan.mission_id
         self.reserved_s = 0.0
         """An earlier boot may have issued the marker ids of the mission times before this."""
@@ -221,7 +223,12 @@ class MarkerBackup:
         ]
 
     def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
-        missing = (r for key, r in self._records.items() if r != holder.records.get(key))
+        unmerged_keys = {record.key for record in self.received_records - self.merged_records}
+        missing = (
+            record
+            for key, record in self._records.items()
+            if record != holder.records.get(key) and key not in unmerged_keys
+        )
         # A holder with a new disk has nothing to announce, and answers only a request.
         is_silent = holder.is_silent(now)
         # It may also hold another tablet's concurrent edit, which a page would overwrite unread.

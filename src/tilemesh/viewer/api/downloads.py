@@ -67,6 +67,8 @@ def _wait_for_export_lock() -> Iterator[None]:
     try:
         with _export_lock:
             yield
+    except OSError as error:
+        raise HTTPException(503, f"the tablet cannot write the export's files: {error}") from error
     finally:
         _export_slots.release()
 

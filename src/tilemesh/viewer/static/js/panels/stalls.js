@@ -3,6 +3,7 @@
 import { describeError, sendRequest } from "../api.js";
 import { createButton, createElement, getElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration, formatFloors } from "../format.js";
+import { TileState, getTileOrigin } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
 
 function describeRegion({ shard, floors, minimum, maximum }) {
@@ -33,9 +34,21 @@ async function approveRecovery(id) {
   });
 }
 
-/** `region` is undefined once it is no longer stalled. */
+/** A restarted tablet lists no stall until it has surveyed the replicas again. */
+function describeUnlistedRegion({ bounds: { minimum, maximum }, hadOutage }) {
+  const hasAnswered = state.status.tile_states.some(
+    (tileState, tile) =>
+      [TileState.CURRENT, TileState.UNMAPPED].includes(tileState) &&
+      getTileOrigin(tile).every((low, axis) => {
+        const center = low + state.layout.tile_size_m[axis] / 2;
+        return minimum[axis] < center && center < maximum[axis];
+      }),
+  );
+  if (hadOutage && !hasAnswered) return "Waiting for its replicas to confirm the map…";
+  return "No longer stalled.";
+}
+
 function createActions(region) {
-  if (!region) return [createElement("span", {}, "No longer stalled.")];
   const { recovery_id: id } = region;
   if (!state.layout.is_live || state.status.has_ended) return [];
   if (id === null) return [createElement("span", {}, "The replicas' disks are full or failing.")];
@@ -55,14 +68,18 @@ function renderRows(rows) {
   const regions = new Map(state.status.stalled_regions.map((region) => [region.shard, region]));
   for (const [shard, region] of regions) {
     if (rows.has(shard)) continue;
-    rows.set(shard, createElement("div"));
+    rows.set(shard, { row: createElement("div"), bounds: region });
     const title = createElement("p", {}, describeRegion(region));
-    getElement("stalls").append(createElement("div", {}, title, rows.get(shard)));
+    getElement("stalls").append(createElement("div", {}, title, rows.get(shard).row));
   }
-  for (const [shard, row] of rows) {
+  for (const [shard, entry] of rows) {
     const region = regions.get(shard);
+    if (!state.isConnected) entry.hadOutage = true;
     const id = `recovery-${shard}-${region?.recovery_id}`; // Equal buttons differ in their handlers.
-    updateChildren(row, createElement("div", { id }, ...createActions(region)));
+    const actions = region
+      ? createActions(region)
+      : [createElement("span", {}, describeUnlistedRegion(entry))];
+    updateChildren(entry.row, createElement("div", { id }, ...actions));
   }
 }
 
@@ -75,7 +92,7 @@ export function startStalls() {
     dialog.showModal();
   };
   getElement("stall-close").onclick = () => dialog.close();
-  watchState(["status", "recoveryId"], () => {
+  watchState(["status", "recoveryId", "isConnected"], () => {
     const regions = state.status?.stalled_regions ?? [];
     if (dialog.open) renderRows(rows);
     getElement("stall-banner").hidden = !regions.length;
