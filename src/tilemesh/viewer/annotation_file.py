@@ -58,6 +58,8 @@ class Settings(msgspec.Struct):
     """The tablet has restarted or resumed, and replicas may hold records that it lacks."""
     recent_write_keys: set[bytes] = set()
     """Of the uncopied writes while resyncing that no boot or pause has followed."""
+    merged_revisions: dict[bytes, dict[int, int]] = {}
+    """By key and writer id, the last revision of a concurrent write that this disk has merged."""
 
 
 class Content(NamedTuple):
@@ -239,6 +241,7 @@ def _salvage_content(database: sqlite3.Connection) -> Content:
         content = _read_records(intact)._replace(needs_repair=True)
         with suppress(*_CONTENT_ERRORS):
             _read_plain_rows(damaged, content)
+    content.settings.merged_revisions = {}  # Damage may have taken a merged write's marker.
     ids = [msgspec.msgpack.decode(record.data)[0] for record in content.records.values()]
     content.settings.min_id = max([content.settings.min_id, *ids]) + _SKIPPED_NUMBER_COUNT
     return content

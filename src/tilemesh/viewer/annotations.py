@@ -16,10 +16,11 @@ import msgspec
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.marker_messages import MarkerRecord
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
-from tilemesh.viewer.annotation_file import AnnotationFile, Content, derive_key
+from tilemesh.viewer.annotation_file import AnnotationFile, Content, Settings, derive_key
 from tilemesh.viewer.marker_records import (
     Marker,
     MarkerKind,
+    covers_write,
     decode_history,
     decode_id,
     decode_marker,
@@ -269,17 +270,35 @@ def _keep_write(content: Content, loser: MarkerRecord) -> None:
     if includes_write(loser, winner):  # `winner` is only a renumbering.
         _rewrite_record(content, loser, decode_id(winner))
         return
+    _record_merged_write(content.settings, loser)
     key = derive_key(f"\n{loser.key.hex()} {decode_history(loser)[-1]}")
     if marker is None or key in content.records:
         return
     if winning_marker and get_marker_content(winning_marker) == get_marker_content(marker):
         return
-    if winning_marker and winner.version == 0 and winning_marker.text in marker.text:
-        # A retry on another disk has only added text, which counts as an edit.
+    if winning_marker and winner.version == 0 and _extends_text(marker, winning_marker):
         retry = encode_revision(loser.key, 0, marker, history + decode_history(loser))
         _rewrite_record(content, retry, winning_marker.id)
     else:
         _add_copy(content, key, marker)
+
+
+def _record_merged_write(settings: Settings, record: MarkerRecord) -> None:
+    """Replicas may send `record` or an ancestor again, after the marker's next edit or deletion."""
+    revisions = dict(settings.merged_revisions.get(record.key, {}))
+    for writer_id, revision in decode_history(record):
+        revisions[writer_id] = max(revision, revisions.get(writer_id, 0))
+    settings.merged_revisions = settings.merged_revisions | {record.key: revisions}
+
+
+def _extends_text(retry: Marker, original: Marker) -> bool:
+    """Return whether `retry` is not the earlier one and only adds text, which counts as an edit."""
+    return (
+        retry.t >= original.t
+        and original.text in retry.text
+        and get_marker_content(dataclasses.replace(retry, text=original.text))
+        == get_marker_content(original)
+    )
 
 
 def _merge_content(
@@ -306,7 +325,10 @@ def _merge_content(
         if marker and keys.setdefault(marker.id, key) != key:
             _rewrite_record(content, record, _issue_id(content))
     for loser in _list_latest_writes(losers):
-        _keep_write(content, loser)
+        is_merged = covers_write(settings.merged_revisions.get(loser.key, {}), loser)
+        # A merged write may have become this disk's record, and then has no second marker.
+        if not is_merged or loser == own_records.get(loser.key):
+            _keep_write(content, loser)
     copied_markers = _list_markers(filter(copied_records.__contains__, content.records.values()))
     settings.copied_revisions = {marker.id: marker.revision for marker in copied_markers}
     settings.recent_write_keys = {

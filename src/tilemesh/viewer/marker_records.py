@@ -6,6 +6,7 @@ or a deletion, the history follows them.
 
 import dataclasses
 import zlib
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Any, Final, Literal
 
@@ -89,6 +90,10 @@ def extend_history(record: MarkerRecord, writer_id: int, revision: int) -> Histo
 
 def includes_write(record: MarkerRecord, other: MarkerRecord) -> bool:
     """Return whether the disk that wrote `record` had seen the last write of `other`."""
-    revisions = dict(decode_history(record))
-    last_entries = decode_history(other)[-1:]
+    return covers_write(dict(decode_history(record)), other)
+
+
+def covers_write(revisions: Mapping[int, int], record: MarkerRecord) -> bool:
+    """Return whether `revisions`, by writer id, reach the last write of `record`."""
+    last_entries = decode_history(record)[-1:]
     return all(revisions.get(writer_id, -1) >= revision for writer_id, revision in last_entries)
