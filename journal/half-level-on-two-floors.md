@@ -13,3 +13,21 @@ if holes on its plan cover half the area.
 **Cost.** The list of changes may compute the next floor's plan, and a floor's export its decks.
 
 **Tests.** `test_marker_is_on_each_plan_that_shows_its_surface` and `test_collapse_is_of_the_floor_whose_plan_shows_it` in `tests/viewer/test_deck_plans.py`.
+
+## The fix took a deck's collapse off the deck's own sheet
+
+**Found by** an independent test of that fix.
+
+**How it showed.** With floors at 0 and 2.9 m, the collapse of a deck at 1.7 m went to floor 1, and the deck's sheet had no outline and no "Changed" line.
+Inspect did not list a marker of the other floor, although the plan showed it.
+
+**Cause.** A change's height is the top of its cells, here 1.9 m, which is within 1.1 m of floor 1. Inspect still selected markers by their floor.
+
+**Fix.** A change within one cell above a deck stays with that deck. Inspect selects markers as the plan does.
+
+**Tests.** `test_collapse_of_a_deck_is_on_the_sheets_of_both_floors_that_show_it` and `test_inspect_lists_a_marker_of_another_floor_on_its_surface`.
+
+## What remains
+
+A change has one floor. If the floor above shows the same deck, its plan draws the hole, but has no outline, and its sheet no "Changed" line. Listing the change for both floors would double
+the banner's area, so it needs a list of floors in the API, which was not tried. The first test's case for floor 1 is an expected failure.

@@ -9,9 +9,24 @@ a fallen mezzanine were in no banner, API change or PDF line.
 
 **Fix.** A dismissal covers only the change that overlaps it most, within 1 m of its height. An area is split where two unchanged layers lie between parts of at least 2 m² each.
 
-**Cost.** If a dismissed area breaks in two, the smaller part is announced again. Where a fallen wall joins the two levels, they remain one change.
+**Cost.** If a dismissed area breaks in two, the smaller part is announced again.
 
 **Tests.** `test_dismissal_hides_no_other_change_in_its_box` and `test_hole_under_a_fallen_deck_is_a_change_of_its_own`.
+
+## A fallen post, and a dismissal that outlived its change
+
+**Found by** an independent test of that fix, in a browser.
+
+**How it showed.** If one post of 0.3 m fell with the mezzanine, the later hole in the ground again raised no banner. And once the dismissed L-shaped hole
+had been covered, a new hole of 4 m² in its box raised none.
+
+**Cause.** The two layers had to be unchanged in every column. And the new hole was the change that overlapped the dismissed box most.
+
+**Fix.** An area is also split where 2 m² of its columns have such a gap. A dismissal covers a change with a later time only if their boxes share over half of their union.
+
+**Cost.** A dismissed change whose box doubles is announced again, even if its area has hardly grown.
+
+**Tests.** `test_fallen_support_does_not_join_a_deck_to_the_hole_under_it` and `test_dismissal_of_an_unlisted_change_hides_no_later_one`.
 
 ## What remains
 

@@ -78,6 +78,15 @@ def test_hole_under_a_fallen_deck_is_a_change_of_its_own(monkeypatch):
     assert [(c.t, c.area_m2, c.z_m) for c in changes] == [(90, 4, 3.25), (30, 9, 5.5)]
 
 
+@pytest.mark.parametrize("support", [(2, 2), (2, slice(1, 7))], ids=["post", "wall"])
+def test_fallen_support_does_not_join_a_deck_to_the_hole_under_it(monkeypatch, support):
+    log = create_log(monkeypatch, (30, 1, 0), (90, 1, 4), (90, 0, 4))
+    cells = log._archive.list_views(0)[1].data
+    cells[1:7, 1:7, 4] = cells[support] = CELL_OCCUPIED
+    changes = log.list_changes(Snapshot(90, {}, None))
+    assert [(c.t, c.area_m2) for c in changes] == [(90, 4), (30, 9)]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a refined surface")
 def test_slab_that_sinks_by_one_layer_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 1, 5))

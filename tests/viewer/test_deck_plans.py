@@ -4,6 +4,7 @@ import base64
 import re
 import subprocess
 from collections import defaultdict
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -193,6 +194,35 @@ def test_export_removes_the_map_of_a_deck_that_it_lacks(mezzanine_run, tmp_path)
     assert sorted(tmp_path.iterdir()) == sorted(paths + other_paths)
 
 
+def test_export_keeps_other_maps_that_are_named_like_decks(mezzanine_run, tmp_path):
+    export_map(mezzanine_run, tmp_path / "map_deck1.pgm", at_s=1)
+    for name in ("map_deck2.pgm", "map_deck2.yaml", "map_deck3.pgm"):
+        (tmp_path / name).write_text("image: map_deck2.pgm")
+    other_paths = list(tmp_path.iterdir())
+    paths = export_map(mezzanine_run, tmp_path / "map.pgm", at_s=1)
+    assert sorted(tmp_path.iterdir()) == sorted(paths + other_paths)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="decks are counted from below")
+def test_deck_keeps_its_number_when_a_lower_one_appears():
+    building, numbers = BoxMap(openings=[(0, 0, 12, 12)]), []
+    for height_m in (3.4, 1.6):
+        building.add_box((6, 0, height_m - 0.1), (12, 12, height_m))
+        numbers.append(compute_plans(building, HALL)[-1].floor.deck)
+    assert numbers == [1, 1]
+
+
+def test_sheets_say_on_which_level_a_change_is(mezzanine_run, tmp_path, monkeypatch):
+    changes = [Change(0, (12.0, 4.0), (14.0, 6.0), 4.0, 30.0, "gone", 3.25)]
+    changes += [Change(0, (4.0, 4.0), (6.0, 6.0), 4.0, 20.0, "gone", 0.25)]
+    monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: changes)
+    (path,) = export_map(mezzanine_run, tmp_path / "map.pdf")
+    sheets = subprocess.check_output(["pdftotext", path, "-"], text=True).split("\f")[:2]
+    assert [re.findall(r"Changed, (\w+)", sheet) for sheet in sheets] == [["above"], ["below"]]
+    levels_m = list(map(float, re.findall(r"6 m, level (\S+) m", sheets[0])))
+    assert levels_m == pytest.approx([3, 0], abs=0.11)
+
+
 def test_marker_on_a_deck_without_a_plan_is_above(mezzanine_run, tmp_path, open_page):
     (path,) = export_map(mezzanine_run, tmp_path / "map.pdf", at_s=1)
     text = subprocess.check_output(["pdftotext", path, "-"], text=True)
@@ -241,6 +271,34 @@ def test_collapse_is_of_the_floor_whose_plan_shows_it(half_level_run, monkeypatc
     monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: [change])
     (answer,) = create_client(half_level_run).get("/api/changes").json()
     assert (answer["floor"], answer["level_m"]) == (floor, 3 * floor)
+
+
+@pytest.mark.parametrize(
+    "floor",
+    [0, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError))],
+)
+def test_collapse_of_a_deck_is_on_the_sheets_of_both_floors_that_show_it(
+    half_level_run, tmp_path, monkeypatch, floor
+):
+    change = Change(0, (8.0, 3.0), (10.0, 5.0), 4.0, 30.0, "gone", 2.0)
+    monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: [change])
+    monkeypatch.setattr(
+        "tilemesh.viewer.tablet_map.find_decks",
+        lambda _, plan, cells: [replace(plan.floor, level_m=1.7, deck=1)] * (plan.floor.index == 0),
+    )
+    (path,) = export_map(half_level_run, tmp_path / "map.pdf", floor=floor)
+    assert "Changed at 30 s" in subprocess.check_output(["pdftotext", path, "-"], text=True)
+
+
+def test_inspect_lists_a_marker_of_another_floor_on_its_surface(half_level_run, open_page):
+    with serve_finished_run(half_level_run) as url:
+        tablet = open_page(url)
+        tablet.select_floor(1)
+        tablet.tap_position((12, 2, 2.1))
+        tablet.page.locator("#tool-panel").get_by_text("Position").first.wait_for()
+        text = tablet.page.locator("#tool-panel").inner_text()
+        tablet.page.goto("about:blank")
+    assert "Hazard 1" in text
 
 
 def test_page_shows_a_mezzanine_and_routes_onto_it(mezzanine_run, open_page):

@@ -66,6 +66,23 @@ def test_dismissal_hides_no_other_change_in_its_box(open_page, live_url, fields)
     assert " 4 m²" in text.replace("\xa0", " ")
 
 
+@pytest.mark.parametrize(("t", "is_announced"), [(50, False), (90, True)])
+def test_dismissal_of_an_unlisted_change_hides_no_later_one(open_page, live_url, t, is_announced):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    change = {"minimum": [1, 1], "maximum": [7, 6], "area_m2": 9, "t": 50, "floor": 0, "z_m": 0}
+    change |= {"tiles": [0], "versions": [1]}
+    tablet.page.route("**/api/changes*", lambda route: route.fulfill(json=[change]))
+    status["tile_sequences"][0] += 1
+    tablet.page.tap("#change-dismiss")
+    change |= {"minimum": [4, 4], "maximum": [6, 6], "area_m2": 4, "t": t}
+    status["tile_sequences"][0] += 1
+    tablet.wait_for_state("state.changes[0].area_m2 === 4")
+    is_visible = tablet.page.locator("#change-banner").is_visible()
+    tablet.page.unroute_all(behavior="wait")
+    assert is_visible == is_announced
+
+
 @pytest.mark.parametrize("is_wiped", [False, True])
 def test_recovery_dialog_says_whether_the_shown_map_stays(open_page, live_url, is_wiped):
     tablet = open_page(live_url)

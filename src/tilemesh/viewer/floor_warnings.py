@@ -4,6 +4,7 @@ from typing import Final
 
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
@@ -69,12 +70,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         warnings.append("The tablet has restarted, and markers may still be missing.")
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
-    warnings += (
-        f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of {_CHANGE_TEXTS[change.kind]} at "
-        f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
-        f"y {change.minimum[1]:.0f} to {change.maximum[1]:.0f} m."
-        for change in changes[:_MAX_CHANGE_COUNT]
-    )
+    warnings += (_describe_change(tablet_map, snapshot, c) for c in changes[:_MAX_CHANGE_COUNT])
     if changes[_MAX_CHANGE_COUNT:]:
         warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
     observed_s = compute_floor_observation_time(tablet_map, snapshot, floor)
@@ -102,6 +98,18 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     if floor.index not in tablet_map.list_reachable_floors(snapshot):
         warnings.append("No route for a person is known from the entrance to this floor.")
     return warnings
+
+
+def _describe_change(tablet_map: TabletMap, snapshot: Snapshot, change: Change) -> str:
+    """Name the level if the floor has decks, since their sheets share the floor's warnings."""
+    level = ""
+    if tablet_map.list_decks(snapshot, tablet_map.floors[change.floor]):
+        level = f", level {tablet_map.select_change_level(snapshot, change).level_m:.1f} m"
+    return (
+        f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of {_CHANGE_TEXTS[change.kind]} at "
+        f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
+        f"y {change.minimum[1]:.0f} to {change.maximum[1]:.0f} m{level}."
+    )
 
 
 def _list_swarm_warnings(trust: Trust) -> list[str]:

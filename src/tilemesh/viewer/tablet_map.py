@@ -151,10 +151,18 @@ class TabletMap:
             for change in self.changes.list_changes(snapshot)
         ]
 
+    def select_change_level(self, snapshot: Snapshot, change: Change) -> Floor:
+        """Return the floor of `change`, or the deck of that floor from which surface has gone."""
+        z_m = change.z_m if change.kind == "gone" else None
+        return self.select_plan(snapshot, self.floors[change.floor], z_m).floor
+
     def _is_sunken(self, snapshot: Snapshot, change: Change) -> bool:
         if change.kind != "gone" or change.floor + 1 == len(self.floors):
             return False
         if (floor := self.floors[change.floor + 1]).level_m - change.z_m > MIN_FLOOR_DISTANCE_M:
+            return False
+        deck = self.select_change_level(snapshot, change)
+        if deck.deck and change.z_m - deck.level_m <= self.grid.cell_m:
             return False
         plan = self.get_floor_plan(snapshot, floor)
         corners = np.subtract((change.minimum, change.maximum), self.grid.origin[:2]) / plan.pixel_m

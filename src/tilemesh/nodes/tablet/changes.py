@@ -185,9 +185,29 @@ def _split_levels(columns: NDArray[np.intp], z: NDArray[np.intp]) -> Iterator[_M
     for layer in layers[:-1][np.diff(layers) > _MIN_LEVEL_GAP_CELLS]:
         is_lower, is_upper = is_left & (z <= layer), z > layer
         if min(len(set(columns[mask])) for mask in (is_lower, is_upper)) >= _MIN_COLUMN_COUNT:
-            yield is_lower
+            yield from _split_stacked_columns(columns, z, is_lower)
             is_left = is_upper
-    yield is_left
+    yield from _split_stacked_columns(columns, z, is_left)
+
+
+def _split_stacked_columns(
+    columns: NDArray[np.intp], z: NDArray[np.intp], is_selected: _Mask
+) -> Iterator[_Mask]:
+    """Split `is_selected` where the most columns have a gap, which a fallen post may bridge."""
+
+    def count_stacked_columns(layer: int) -> int:
+        lower, upper, bridged = (
+            set(columns[is_selected & mask])
+            for mask in (z <= layer, z > layer, (z > layer) & (z <= layer + _MIN_LEVEL_GAP_CELLS))
+        )
+        return len(lower & upper - bridged)
+
+    layer = max(np.unique(z[is_selected]).tolist(), key=count_stacked_columns, default=0)
+    if count_stacked_columns(layer) < _MIN_COLUMN_COUNT:
+        yield is_selected
+        return
+    for mask in (z <= layer, z > layer):
+        yield from _split_stacked_columns(columns, z, is_selected & mask)
 
 
 def _describe_area(

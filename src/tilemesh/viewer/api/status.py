@@ -272,8 +272,7 @@ def list_changes(
             )
         ]
         versions = list(map(snapshot.get_version, tiles))
-        z_m = change.z_m if change.kind == "gone" else None
-        deck = tablet_map.select_plan(snapshot, tablet_map.floors[change.floor], z_m).floor
+        deck = tablet_map.select_change_level(snapshot, change)
         changes.append(
             VersionedChange(**vars(change), level_m=deck.level_m, tiles=tiles, versions=versions)
         )

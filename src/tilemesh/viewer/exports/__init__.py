@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Final
 
 import numpy as np
+import yaml
 from PIL import Image
 
 from tilemesh.graphics.pictures import BACKGROUND_COLOR, Camera
@@ -109,10 +110,20 @@ def write_export(content: ExportContent, path: Path) -> list[Path]:
 def _remove_stale_decks(paths: list[Path]) -> None:
     """An earlier export's map of a deck that has no plan now would be free where it has fallen."""
     for path in paths:
-        for other in path.parent.glob(f"{glob.escape(path.stem)}_deck[1-9]{path.suffix}"):
-            if other not in paths:
-                _logger.warning("removed %s, since that deck is not on this map", other)
-                other.unlink()
+        for other in path.parent.glob(f"{glob.escape(path.stem)}_deck[1-9].yaml"):
+            if other not in paths and _is_deck_description(other):
+                for stale_path in (other.with_suffix(".pgm"), other):
+                    stale_path.unlink(missing_ok=True)
+                    _logger.warning("removed %s, since that deck is not on this map", stale_path)
+
+
+def _is_deck_description(path: Path) -> bool:
+    """The user may have given a deck's file name to a floor's export or another program's map."""
+    try:
+        description = yaml.safe_load(path.read_bytes())
+    except (OSError, ValueError, yaml.YAMLError):
+        return False
+    return isinstance(description, dict) and {"deck", "mission_time_s"} <= description.keys()
 
 
 def _log_record_warnings(output_path: Path, snapshot: Snapshot) -> None:

@@ -103,6 +103,7 @@ def write_occupancy_maps(content: ExportContent, path: Path) -> None:
             "occupied_thresh": 0.65,
             "free_thresh": 0.196,
             "floor": floor.index,
+            **({"deck": floor.deck} if floor.deck else {}),
             "floor_level_m": floor.level_m,
             **content.create_metadata(floor.index),
         }

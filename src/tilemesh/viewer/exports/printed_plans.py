@@ -46,6 +46,15 @@ _MIN_NOTE_LINE_COUNT: Final = 3
 _MAX_REGIONS_PER_SIDE: Final = 8
 _STALE_STYLE: Final[dict[str, Any]] = {"fill": False, "color": "#7a1fa2", "linestyle": "--"}
 _CHANGE_STYLE: Final[dict[str, Any]] = {"fill": False, "lw": 2, "zorder": HOLE_ZORDER + 1}
+_CHANGE_LABEL_STYLE: Final[dict[str, Any]] = {
+    "textcoords": "offset points",
+    "annotation_clip": False,
+    "size": 7,
+    "ha": "center",
+    "va": "bottom",
+    "bbox": {"boxstyle": "square,pad=0.1", "color": "white", "alpha": 0.7},
+    "zorder": HOLE_ZORDER + 1,
+}
 _SIDES: Final = {"left": (-1, 0), "bottom": (0, -1), "right": (1, 0), "top": (0, 1)}
 _SETTINGS: Final[dict[Any, Any]] = {
     "pdf.fonttype": 42,
@@ -155,15 +164,26 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     for tile in _list_stale_tiles(content, floor):
         origin = grid.get_tile_origin(tile)[:2]
         axes.add_artist(Rectangle(origin, *grid.tile_size_m[:2], zorder=2, **_STALE_STYLE))
-    for change in content.map.list_changes(content.snapshot):
-        if change.floor == floor.index:
-            size_m = np.subtract(change.maximum, change.minimum)
-            axes.add_artist(Rectangle(change.minimum, *size_m, **_CHANGE_STYLE))
+    _draw_changes(axes, content, floor)
     _draw_uncertainties(axes, content, plan)
     holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
     draw_symbols(axes, _list_symbols(content, floor), holes)
     _draw_entrance_arrow(axes, content)
     _draw_scale_bar(axes, _get_size_m(content)[0])
+
+
+def _draw_changes(axes: Axes, content: ExportContent, floor: Floor) -> None:
+    """Outline the floor's changes, and label those that are on another of its plans."""
+    for change in content.map.list_changes(content.snapshot):
+        if change.floor != floor.index:
+            continue
+        size_m = np.subtract(change.maximum, change.minimum)
+        axes.add_artist(Rectangle(change.minimum, *size_m, **_CHANGE_STYLE))
+        deck = content.map.select_change_level(content.snapshot, change).deck
+        if deck != floor.deck:
+            label = f"Changed, {'above' if deck > floor.deck else 'below'}"
+            position = change.minimum[0] + size_m[0] / 2, change.maximum[1]
+            axes.annotate(label, position, (0, 3), **_CHANGE_LABEL_STYLE)
 
 
 def _draw_uncertainties(axes: Axes, content: ExportContent, plan: FloorPlan) -> None:

@@ -11,6 +11,8 @@ import { showPoint } from "../views/stage.js";
 const GROWTH_FACTOR = 2;
 const GROWTH_M2 = 2;
 const MAX_HEIGHT_SHIFT_M = 1;
+/** A later change with less overlap is another one, even if the dismissed one is not listed. */
+const MIN_LATER_OVERLAP = 0.5;
 
 /** Returns the intersection of two changes' boxes over their union; 0 if they are on two plans. */
 function computeOverlap(first, second) {
@@ -29,7 +31,7 @@ function isDismissed(change) {
   return state.dismissedChanges.some((dismissed) => {
     const overlap = computeOverlap(dismissed, change);
     return (
-      overlap > 0 &&
+      overlap > (change.t > dismissed.t ? MIN_LATER_OVERLAP : 0) &&
       state.changes.every((other) => computeOverlap(dismissed, other) <= overlap) &&
       change.area_m2 < Math.min(GROWTH_FACTOR * dismissed.area_m2, dismissed.area_m2 + GROWTH_M2)
     );

@@ -12,7 +12,7 @@ import {
 } from "../dom.js";
 import { formatArea, formatClearance, formatDuration, formatShare } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
-import { findDeckSide, findMarkerSide, readPixel } from "../plan_data.js";
+import { findDeckSide, findMarkerSide, isOnPlan, readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
@@ -111,8 +111,10 @@ function createPointCard({ floor, position }) {
 function createMarkerCards({ floor, position: [x, y] }) {
   const isNear = (marker) =>
     Math.hypot(marker.position[0] - x, marker.position[1] - y) <= MARKER_RADIUS_M;
+  const isOnLevel = (marker) =>
+    marker.floor === floor || (floor === state.floor && isOnPlan(marker.position));
   return state.status.markers
-    .filter((marker) => marker.floor === floor && isNear(marker))
+    .filter((marker) => isNear(marker) && isOnLevel(marker))
     .map((marker) => {
       const note = createElement("p", { className: "note", dir: "auto" }, marker.text);
       const title = [`${MARKER_KINDS[marker.kind].label} ${marker.id}`, findMarkerSide(marker)];
