@@ -16,6 +16,6 @@ had at most 15 m² of that height. Two regions on `field-demo` touched free cell
 **Result and cost.** The three voids read 65% with a marked opening, the office 69%, and a hall with a lean-to 95%. In 5 of 40 seeded halls, the earth beside a
 sunken floor is hatched instead of black, as are parts of one tunnel and one other building. [The counts of Complete floors](complete-with-a-sealed-flat.md#flats-that-no-ray-has-reached).
 
-**Open.** A closed void under 1.5 m looks like a dock.
+**Open.** A closed void under 1.5 m looks like a dock. [Ramps and thick walls](solid-ramp-counted-as-a-void.md) are exempt.
 
-**Tests:** `tests/viewer/test_voids.py`, whose last test is an expected failure.
+**Tests:** `tests/viewer/test_voids.py`, with expected failures for what is open.
