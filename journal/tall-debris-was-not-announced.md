@@ -9,6 +9,6 @@
 **Measured.** Twelve other stored runs got no further announcement. Requiring all layers added no false one in 143 runs, but missed the first case.
 
 **What stays.** The stated area is that of the sides, and sides under 2 m² are not announced. The unseen inside stays white.
-A long rail with two bars that is found late could be announced; that was not measured.
+Four flights past thin rails and fences got no further announcement from this rule, but [an older one announces rails](late-rail-announced-as-debris.md).
 
 **Test.** `tests/viewer/test_tall_debris.py`, which failed before.

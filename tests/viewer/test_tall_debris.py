@@ -23,3 +23,10 @@ def test_two_sides_of_tall_debris_are_a_change(monkeypatch, t, length, layers, e
     cells[2 : 2 + length, 2, layers] = cells[2, 2 : 2 + length, layers] = CELL_OCCUPIED
     changes = log.list_changes(Snapshot(t, {}, None))
     assert [(change.kind, change.minimum, change.maximum) for change in changes] == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its cells equal a fallen beam's")
+def test_rail_between_two_columns_that_is_found_late_is_no_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0))
+    log._archive.list_views(2)[0].data[1:7, 2:4, 2] = CELL_OCCUPIED
+    assert not log.list_changes(Snapshot(30, {}, None))
