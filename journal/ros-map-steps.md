@@ -52,3 +52,4 @@ The ridges were mostly noise, and cut off a quarter of two floors. Two patches w
 Other buildings lose 0.1% of their free pixels. The test is `test_beam_whose_sides_are_mapped_with_gaps_is_not_free`.
 
 **Open.** Parts of a low beam have neither a top nor sides in the map. `test_beam_that_the_model_has_flattened_entirely_is_not_free` is an expected failure.
+In eight further flights, three beams of 0.18 to 0.22 m kept a free gap one pixel wide, as they did before this fix.
