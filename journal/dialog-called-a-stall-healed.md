@@ -8,6 +8,8 @@
 
 **Fix.** After an outage of the tablet, the row waits until one of the region's tiles is current. A first version waited in every case, and failed the test of an ordinary recovery.
 
+A second version took the tiles within the region's box. Boxes overlap, so a tester saw a recovered neighbour's tiles pass for the stalled region's. The API now lists each region's `tiles`.
+
 **Cost.** A healed region whose tiles are all stale for another reason goes on waiting.
 
 **Test.** `test_unlisted_region_is_not_called_healed_before_a_tile_is_current` in `tests/viewer/test_outdated_answers_page.py`.

@@ -99,12 +99,15 @@ def test_recovery_dialog_says_whether_the_shown_map_stays(open_page, live_url, i
     assert ("keeps what it shows" in text, "only on this page" in text) == (not is_wiped, is_wiped)
 
 
-def test_unlisted_region_is_not_called_healed_before_a_tile_is_current(open_page, live_url):
+@pytest.mark.parametrize("other_state", [0, 1], ids=["current", "stale"])
+def test_unlisted_region_is_not_called_healed_before_a_tile_is_current(
+    open_page, live_url, other_state
+):
     tablet = open_page(live_url)
     status = override_status(tablet)
     region = {"shard": 0, "floors": [0], "minimum": [0, 0, 0], "maximum": [20, 16, 3]}
-    status["stalled_regions"] = [region | {"since_s": 1, "recovery_id": 1}]
-    status["tile_states"] = [1] * len(status["tile_states"])
+    status["stalled_regions"] = [region | {"since_s": 1, "recovery_id": 1, "tiles": [0]}]
+    status["tile_states"] = [1] + [other_state] * (len(status["tile_states"]) - 1)
     tablet.page.tap("#stall-review")
     tablet.page.route("**/api/status*", abort_request := lambda route: route.abort())
     tablet.wait_for_state("!state.isConnected")

@@ -22,6 +22,8 @@ class StalledRegion(ApiModel):
     """The tiles of a shard that takes no writes, although some of its replicas answer."""
 
     shard: int
+    tiles: list[int]
+    """The box of `minimum` and `maximum` can also contain tiles of other shards."""
     floors: list[int]
     minimum: Vector
     maximum: Vector
@@ -59,6 +61,7 @@ def list_stalled_regions(
         origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
         regions.append(
             StalledRegion(
+                tiles=tiles,
                 floors=[f.index for f in tablet_map.floors if layers.intersection(f.layers)],
                 minimum=origins.min(axis=0).tolist(),
                 maximum=(origins.max(axis=0) + grid.tile_size_m).tolist(),

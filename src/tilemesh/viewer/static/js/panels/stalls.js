@@ -3,7 +3,7 @@
 import { describeError, sendRequest } from "../api.js";
 import { createButton, createElement, getElement, updateChildren } from "../dom.js";
 import { formatCount, formatDuration, formatFloors } from "../format.js";
-import { TileState, getTileOrigin } from "../grid.js";
+import { TileState } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
 
 function describeRegion({ shard, floors, minimum, maximum }) {
@@ -35,16 +35,10 @@ async function approveRecovery(id) {
 }
 
 /** A restarted tablet lists no stall until it has surveyed the replicas again. */
-function describeUnlistedRegion({ bounds: { minimum, maximum }, hadOutage }) {
-  const hasAnswered = state.status.tile_states.some(
-    (tileState, tile) =>
-      [TileState.CURRENT, TileState.UNMAPPED].includes(tileState) &&
-      getTileOrigin(tile).every((low, axis) => {
-        const center = low + state.layout.tile_size_m[axis] / 2;
-        return minimum[axis] < center && center < maximum[axis];
-      }),
-  );
-  if (hadOutage && !hasAnswered) return "Waiting for its replicas to confirm the map…";
+function describeUnlistedRegion({ tiles, hadOutage }) {
+  const hasAnswered = (tile) =>
+    [TileState.CURRENT, TileState.UNMAPPED].includes(state.status.tile_states[tile]);
+  if (hadOutage && !tiles.some(hasAnswered)) return "Waiting for its replicas to confirm the map…";
   return "No longer stalled.";
 }
 
@@ -68,7 +62,7 @@ function renderRows(rows) {
   const regions = new Map(state.status.stalled_regions.map((region) => [region.shard, region]));
   for (const [shard, region] of regions) {
     if (rows.has(shard)) continue;
-    rows.set(shard, { row: createElement("div"), bounds: region });
+    rows.set(shard, { row: createElement("div"), tiles: region.tiles });
     const title = createElement("p", {}, describeRegion(region));
     getElement("stalls").append(createElement("div", {}, title, rows.get(shard).row));
   }
