@@ -115,9 +115,11 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [banners-hid-the-notices](banners-hid-the-notices.md) | On a phone, two banners hid every other warning |
 | [barriers-were-erased](barriers-were-erased.md) | Grilles and guard rails were mapped and then erased |
 | [bay-behind-a-wall](bay-behind-a-wall.md) | All scouts landed while a bay behind a wall was unmapped |
+| [bench-test-passed-for-a-restart](bench-test-passed-for-a-restart.md) | A new launch after a bench test counted as a restart (narrowed) |
 | [blank-base-kept-removed-walls](blank-base-kept-removed-walls.md) | With a blank base, removed walls stayed |
 | [bounds-made-a-recording-unusable](bounds-made-a-recording-unusable.md) | With bounds, an exact map of a recording was not usable |
 | [cached-bases-displaced-samples](cached-bases-displaced-samples.md) | Out of range, a scout shed new surface while it kept cached bases |
+| [cached-plan-stood-for-a-lost-version](cached-plan-stood-for-a-lost-version.md) | After a wipe, the page drew an announced collapse as floor, from a cached plan |
 | [car-roofs-were-a-floor](car-roofs-were-a-floor.md) | The roofs of cars were a floor of a recording |
 | [ceiling-taken-for-a-turned-wall](ceiling-taken-for-a-turned-wall.md) | In small rooms, a scout with exact poses was lost for good |
 | [changes-starved-marker-copies](changes-starved-marker-copies.md) | After a large collapse, new markers got no copy for over a minute, and a wipe lost them |
@@ -127,12 +129,15 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [collapsed-deck-turned-white](collapsed-deck-turned-white.md) | A mezzanine that collapsed turned white on the page |
 | [collect-dropped-records](collect-dropped-records.md) | `collect` dropped histories and flights, and took the wrong disk |
 | [collect-hid-a-dead-host](collect-hid-a-dead-host.md) | `collect` called a run valid although a host had died |
+| [collect-ignored-marker-copies](collect-ignored-marker-copies.md) | `collect` omitted a victim that all replicas held |
 | [collect-lost-a-second-tablets-data](collect-lost-a-second-tablets-data.md) | `collect` lost data of a second host that had run the tablet |
 | [collect-takes-the-disk-of-a-host-without-radio](collect-takes-the-disk-of-a-host-without-radio.md) | `collect` took the disks of a host that had no radio, because it started last |
 | [collect-took-a-partitioned-hosts-disk](collect-took-a-partitioned-hosts-disk.md) | `collect` took the disks of a replaced host that ran on without a network |
+| [collect-took-a-replacements-smaller-map](collect-took-a-replacements-smaller-map.md) | `collect` took the smaller map of a dead tablet's replacement |
 | [complete-before-the-wing](complete-before-the-wing.md) | A floor was Complete while a wing, or half of its one room, was unmapped |
 | [complete-with-a-sealed-flat](complete-with-a-sealed-flat.md) | A storey was Complete with one of its two flats unexplored |
 | [concurrent-deltas-closed-small-holes](concurrent-deltas-closed-small-holes.md) | New holes stayed closed after concurrent writes, flat frames, late reads or on a blank base |
+| [concurrent-marker-edits](concurrent-marker-edits.md) | With two tablets, an earlier edit erased a later one, and two markers shared a number |
 | [concurrent-recoveries](concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
 | [confirmed-marker-writes-were-undone](confirmed-marker-writes-were-undone.md) | A spare or resumed tablet confirmed marker writes, and undid them when the copies returned |
 | [copy-back-kept-an-earlier-missions-victims](copy-back-kept-an-earlier-missions-victims.md) | The first mission after an upgrade showed the victims of the one before |
@@ -140,6 +145,8 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [corrected-clock-ended-a-hardware-node](corrected-clock-ended-a-hardware-node.md) | A hardware node ended early after a clock correction, and a second launch returned silently |
 | [correcting-tap-saved-a-victim](correcting-tap-saved-a-victim.md) | A second tap during a move started a new victim |
 | [corrupt-entry-drops-log](corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
+| [covered-deck-lost-its-plan](covered-deck-lost-its-plan.md) | A mezzanine on which a slab landed lost its plan, and its victim appeared on the ground |
+| [covered-void-was-black](covered-void-was-black.md) | An unexplored void under a fallen slab was black on a Complete floor |
 | [crawl-voids-were-black](crawl-voids-were-black.md) | Voids up to 1.15 m high were black, and a start in one lay on its slab |
 | [current-despite-outstanding-evidence](current-despite-outstanding-evidence.md) | Tiles were "current" although their evidence was still on its way |
 | [cut-and-foreign-histories](cut-and-foreign-histories.md) | A cut or foreign history gave false violations |
@@ -148,13 +155,18 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [damaged-markers](damaged-markers.md) | One damaged byte in the markers' file blocked the whole map |
 | [damaged-record-beside-one-member](damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
 | [deck-beside-another-was-blocked](deck-beside-another-was-blocked.md) | A deck 0.45 m above another was blocked, and the ground counted twice |
+| [deck-numbers-shift](deck-numbers-shift.md) | A deck's number changes when a lower deck appears |
 | [deck-seen-edge-on-stayed](deck-seen-edge-on-stayed.md) | A fallen deck stayed if it was seen through only at a flat angle |
 | [decks-on-no-plan](decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
 | [deleted-database-counts-as-copy](deleted-database-counts-as-copy.md) | A running replica whose database was deleted still counted as a copy |
+| [deleted-marker-returned-after-a-repeated-edit](deleted-marker-returned-after-a-repeated-edit.md) | A deleted marker returned under a new number after a repeated edit (narrowed) |
+| [dialog-called-a-stall-healed](dialog-called-a-stall-healed.md) | After the tablet's restart, the recovery dialog said "No longer stalled" of stalled regions |
 | [dismissal-hid-a-second-collapse](dismissal-hid-a-second-collapse.md) | A second collapse beside a dismissed one was never announced |
 | [displaced-radios](displaced-radios.md) | A replaced host that returned for a moment silenced its replacement |
 | [dock-cut-off-its-hall](dock-cut-off-its-hall.md) | A dock of 1.3 m cut its whole hall off at that height |
 | [documents-contradicted-each-other](documents-contradicted-each-other.md) | The documents contradicted each other |
+| [download-on-a-full-disk](download-on-a-full-disk.md) | A download on a full disk answered a bare 500 |
+| [draft-merged-a-rolled-back-marker](draft-merged-a-rolled-back-marker.md) | The page merged a rolled-back marker into a draft, as another operator's edit |
 | [draft-unsavable-after-a-wipe](draft-unsavable-after-a-wipe.md) | An edit of a marker that a wipe had taken could never be saved |
 | [drain-ended-on-two-copies](drain-ended-on-two-copies.md) | A run counted as drained while a shard had two copies and spare replicas |
 | [drained-without-the-tablet](drained-without-the-tablet.md) | A run was "drained" when it was not, and the reverse |
@@ -162,21 +174,24 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [earlier-clock-after-restart](earlier-clock-after-restart.md) | A tablet that restarted with an earlier clock showed dead drones as in contact |
 | [earlier-releases-refused](earlier-releases-refused.md) | `node` and `report` refused the data of earlier releases |
 | [earlier-run-scored-against-other-colours](earlier-run-scored-against-other-colours.md) | `report` scored an earlier release's run against other colours |
-| [earlier-run-without-report-scored-against-other-flights](earlier-run-without-report-scored-against-other-flights.md) | An earlier release's run without its report is scored against other flights (open) |
+| [earlier-run-without-report-scored-against-other-flights](earlier-run-without-report-scored-against-other-flights.md) | An earlier release's run without its report was scored against other flights |
 | [earlier-write-reverted-a-later-edit](earlier-write-reverted-a-later-edit.md) | An earlier marker write reverted or deleted a later edit that was confirmed and copied |
 | [elections-outlasted-their-timeouts](elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [epoch-changed-no-tile-for-the-feed](epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |
 | [export-after-a-rollback](export-after-a-rollback.md) | The page exported and measured versions below those that it had shown |
+| [export-removed-another-map](export-removed-another-map.md) | A ROS export removed the user's other map, whose name ended in `_deck1` |
 | [exports-lacked-markers-silently](exports-lacked-markers-silently.md) | Exports lacked markers, or held an earlier map, without saying so |
 | [exports-stop-server](exports-stop-server.md) | One marker's text broke every PDF, and exports exhausted or blocked the server |
 | [failed-disk-in-idle-shard](failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
 | [fallen-floor-stayed-walkable](fallen-floor-stayed-walkable.md) | Floor that fell during a dropout stayed walkable |
+| [fallen-slab-counted-as-the-floor](fallen-slab-counted-as-the-floor.md) | A slab of up to about 0.25 m that falls on mapped floor is not mapped (open) |
 | [false-and-missing-changes](false-and-missing-changes.md) | "Changed" was false under drift, missing for small holes, and forgotten in a wipe |
 | [false-link-acknowledgements](false-link-acknowledgements.md) | A false link acknowledgement dropped a message |
 | [false-shafts-in-a-ramp](false-shafts-in-a-ramp.md) | False shafts closed a ramp |
 | [fast-radio-delivers-nothing](fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [files-of-another-mission](files-of-another-mission.md) | A plan copied over the last one showed the old building and its victims |
 | [fine-gratings-read-as-holes](fine-gratings-read-as-holes.md) | A walkable steel grating reads as a hole (open) |
+| [first-attempt-replaced-its-retry](first-attempt-replaced-its-retry.md) | An unanswered first attempt replaced its confirmed retry on another tablet |
 | [flipped-digit-skipped-the-mission](flipped-digit-skipped-the-mission.md) | One flipped digit in a telemetry file could skip the mission |
 | [flipped-telemetry-blocked-a-host](flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [floor-exports](floor-exports.md) | A floor's export held other floors |
@@ -195,6 +210,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [grounded-replicas-never-launched](grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [groups-apart-behind-a-marginal-link](groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
 | [half-level-beside-the-path-is-no-floor](half-level-beside-the-path-is-no-floor.md) | A half level beside a recording's path is no floor |
+| [half-level-on-two-floors](half-level-on-two-floors.md) | A half level's markers and collapses were on another floor's plan than the one that showed it |
 | [hall-in-inches-read-as-centimetres](hall-in-inches-read-as-centimetres.md) | A tall hall in inches was read as centimetres |
 | [hardware-drain](hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [hazard-on-stairs](hazard-on-stairs.md) | A route ignored a hazard on the stairs below the marker's floor |
@@ -213,12 +229,15 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [intact-databases-discarded](intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
 | [interrupted-host-ends-page](interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
 | [inverted-camera-disabled-the-turn-check](inverted-camera-disabled-the-turn-check.md) | With a camera that is mounted upside down, the turn check did nothing |
+| [inverted-mesh-without-doors-was-accepted](inverted-mesh-without-doors-was-accepted.md) | A mesh without doorways was read upside down or on its side (narrowed) |
 | [jump-during-a-frames-delivery-was-taken-for-lag](jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |
 | [killed-node-process](killed-node-process.md) | A node's killed process stayed down, and no command could start it |
 | [large-search-box-delayed-writes](large-search-box-delayed-writes.md) | A generous search box kept the tablet empty for three minutes |
 | [las-of-rotated-recording](las-of-rotated-recording.md) | The LAS of a levelled recording was not in the input's coordinates |
 | [last-host-was-offered-no-recovery](last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
 | [last-open-pixel-of-a-hole](last-open-pixel-of-a-hole.md) | Routes crossed overhung holes and unseen treads without a warning |
+| [late-rail-announced-as-debris](late-rail-announced-as-debris.md) | A thin rail that is found late is announced as new debris |
+| [late-retraction-stopped-replicas](late-retraction-stopped-replicas.md) | A valid delta with a late retraction raised an error in each replica that applied it |
 | [late-start-counted-as-a-restart](late-start-counted-as-a-restart.md) | After a late start, every scout waited 15 s for a map that did not exist |
 | [levelling-moved-the-site](levelling-moved-the-site.md) | Levelling moved a recording out of its bounds |
 | [limits-of-consensus](limits-of-consensus.md) | Some stalls and losses remain, since every protocol that ends them causes a worse one |
@@ -253,6 +272,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [one-corrupt-entry-cost-a-tiles-later-deltas](one-corrupt-entry-cost-a-tiles-later-deltas.md) | One corrupt entry on a lone survivor cost its tile's later deltas |
 | [one-host-held-every-copy](one-host-held-every-copy.md) | One host came to hold every copy of a shard, or half of its voters |
 | [one-hosts-directory-passed-for-a-run](one-hosts-directory-passed-for-a-run.md) | `replay` passed one host's directory, and `export` wrote its blank map |
+| [one-page-hid-the-whole-log](one-page-hid-the-whole-log.md) | One damaged page hid a replica's whole log |
 | [open-grids-became-floor](open-grids-became-floor.md) | Holes under an open grid of bars became floor |
 | [open-page-lost-changes-after-a-quick-refill](open-page-lost-changes-after-a-quick-refill.md) | An open page lost "Changed" when a wiped tablet refilled quickly |
 | [open-riser-stairs-lack-a-route](open-riser-stairs-lack-a-route.md) | Stairs with open risers often get no route (open) |
@@ -264,6 +284,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [oversized-meshes](oversized-meshes.md) | Oversized meshes crashed or hung instead of being refused |
 | [overstated-headroom](overstated-headroom.md) | Headroom was overstated under slabs and beams |
 | [page-address-after-restart](page-address-after-restart.md) | A restart of the tablet's host locked out every client |
+| [parapet-over-a-door-was-an-opening](parapet-over-a-door-was-an-opening.md) | A mapped roof deck was never Complete |
 | [partition-warning-ended-early](partition-warning-ended-early.md) | A cut-off warning ended in the middle of a partition |
 | [passing-object-shed-samples](passing-object-shed-samples.md) | A passing object beside a dropped frame made exact scouts shed up to 67% of their samples |
 | [paused-supervisor](paused-supervisor.md) | While its supervisor was paused, the tablet served a frozen status as current |
@@ -282,11 +303,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [reachable-landing](reachable-landing.md) | A floor was reachable although no route led onto it |
 | [read-only-run-directory](read-only-run-directory.md) | A write-protected run was unreadable, and reported as lost data |
 | [readable-mission-key](readable-mission-key.md) | `plan` could leave the mission key readable by all users |
+| [reader-rolled-back-the-marker-file](reader-rolled-back-the-marker-file.md) | `collect` changed the marker file of a killed tablet, or refused a read-only copy |
 | [real-slope-was-levelled](real-slope-was-levelled.md) | A recording's real slope was levelled |
 | [recording-up-axis](recording-up-axis.md) | A recording from a rolled or downward camera was mapped on its side |
 | [recover-reads-launch-disks](recover-reads-launch-disks.md) | `recover` took other hosts' launch disks for current ones |
 | [recover-restarts-running-replica](recover-restarts-running-replica.md) | `recover` made a running replica treat its healthy disk as failed |
 | [recover-wrote-an-override-that-was-dropped](recover-wrote-an-override-that-was-dropped.md) | `recover` announced a takeover, but the survivor dropped the override |
+| [recoveries-used-up-the-epochs](recoveries-used-up-the-epochs.md) | Repeated recoveries used up a shard's epochs, and `recover` still announced a takeover |
 | [recovery-dialog-after-a-wipe](recovery-dialog-after-a-wipe.md) | "The tablet keeps what it shows now" was false after a wipe |
 | [recovery-gave-every-blank-tile-a-feed-row](recovery-gave-every-blank-tile-a-feed-row.md) | In a large search box, a recovery got every replica stopped for its memory |
 | [recovery-reuses-versions](recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
@@ -306,7 +329,9 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [reset-odometry-passed-for-a-late-start](reset-odometry-passed-for-a-late-start.md) | A scout whose odometry restarted at the launch position wrote from a pose 5 to 8 m off |
 | [restart-erased-a-hosts-result](restart-erased-a-hosts-result.md) | Repeating `node` overwrote the host's result, so an invalid run became valid |
 | [restart-forgets-lost-pose](restart-forgets-lost-pose.md) | A lost scout wrote again after a restart |
+| [restart-reads-all-markers-again](restart-reads-all-markers-again.md) | One uncopied marker makes a restarted tablet read all copies again |
 | [restart-without-tablet-or-map](restart-without-tablet-or-map.md) | Without the tablet, a scout that restarts in unmapped space writes nothing (open) |
+| [restoration-hid-a-planted-election-bug](restoration-hid-a-planted-election-bug.md) | The fault search caught a planted vote during recovery only at its 21st seed |
 | [restored-delta-closes-a-hole-of-the-merged-view](restored-delta-closes-a-hole-of-the-merged-view.md) | A returning replica restored a fallen slab over a hole that the tablet showed |
 | [restored-disk-repeats-a-recovery](restored-disk-repeats-a-recovery.md) | A disk that was restored from between `recover` and its takeover repeated the recovery |
 | [retry-repeats-corrected-words](retry-repeats-corrected-words.md) | A retry after someone's correction offered both wordings |
@@ -333,11 +358,13 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [scout-ended-out-of-contact](scout-ended-out-of-contact.md) | An exploring scout was out of contact when its sensor stopped, and never delivered |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
 | [searches-excused-stalls](searches-excused-stalls.md) | The fault searches excused stalls, and omitted the faults behind the worst bugs |
+| [second-collapse-was-not-announced](second-collapse-was-not-announced.md) | A second collapse inside or under the first raised no banner |
 | [second-copy-kept-an-old-wal](second-copy-kept-an-old-wal.md) | A host that was copied back twice silently gave the map of the first copy |
 | [second-epoch-freezes-the-tablets-view-merge](second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
 | [second-jump-and-jump-in-a-gap](second-jump-and-jump-in-a-gap.md) | A second jump of the odometry, or one during a gap in the frames, went unnoticed |
 | [seen-surface-stays-unmapped](seen-surface-stays-unmapped.md) | Some surface that scouts saw never reaches the map |
 | [setpoint-replaced-tracked-poses](setpoint-replaced-tracked-poses.md) | A setpoint topic replaced the tracked poses of a hovering drone |
+| [sheet-drew-a-change-of-another-deck](sheet-drew-a-change-of-another-deck.md) | A deck's collapse was outlined on every sheet of its floor, without "above" |
 | [signs-never-reached-the-tablet](signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
 | [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stayed current while a scout out of range mapped them |
 | [single-patch-hole-stayed-closed](single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |
@@ -348,6 +375,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [small-fallen-deck-counted-as-an-obstacle](small-fallen-deck-counted-as-an-obstacle.md) | After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop (partly open) |
 | [small-gains-were-never-written](small-gains-were-never-written.md) | Gains under 0.15 m² of a tile were never written |
 | [small-sensor-gets-lost](small-sensor-gets-lost.md) | With an 8 x 8 sensor, exact scouts count as lost (open) |
+| [solid-ramp-counted-as-a-void](solid-ramp-counted-as-a-void.md) | The solid under a ramp, and the inside of a parapet, counted as unexplored voids |
 | [solid-stairs-lacked-a-route](solid-stairs-lacked-a-route.md) | Solid stairs have no route while their top tread is unmapped |
 | [sparse-returns-miss-the-no-loss-limits](sparse-returns-miss-the-no-loss-limits.md) | Surface with only a few returns misses the limits of "no loss" |
 | [start-check-sampled-every-floor](start-check-sampled-every-floor.md) | A route took up to 20 s in a building of twelve floors |
@@ -359,6 +387,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [tablet-loses-views](tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
 | [tablet-restart-forgot-a-displaced-scout](tablet-restart-forgot-a-displaced-scout.md) | After the tablet and a displaced scout had restarted, the scout wrote 12 m off |
 | [tablet-wipe-ended-a-cut-off](tablet-wipe-ended-a-cut-off.md) | The tablet's wipe ended "Cut off" while all scouts were out of range |
+| [tall-debris-was-not-announced](tall-debris-was-not-announced.md) | Debris that reached the ceiling was not announced |
 | [tests-looser-than-first-release](tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |
 | [thin-level-sheets-make-scouts-lost](thin-level-sheets-make-scouts-lost.md) | Beside a thin shelf or a level grid of bars, exact scouts count as lost (open) |
 | [thin-stairs-made-scouts-lost](thin-stairs-made-scouts-lost.md) | With a coarse sensor, thin stairs made exact scouts lost for the rest of their flight |

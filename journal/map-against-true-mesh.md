@@ -87,3 +87,22 @@ Both columns read the same flights of seeds 5000 to 5039, on which the rules wer
 | A warning with no drop within 1 m | 106 | 108 |
 | True floor that is red at the end, of 172,858 points | 350 | 350 |
 | That is walkable on no plan | 5,688 | 5,722 |
+
+## A hundred further buildings, at 35c3ee2
+
+Seeds 6000 to 6099, on which nothing was tuned. There is no earlier count for them.
+
+| Summed over the three times | Count |
+|---|---|
+| Walkable pixels | 1,418,832 |
+| Over a drop | 5 |
+| Beside an unmarked drop | 420 |
+| Headroom overstated | 233 |
+| A step between free pixels of the ROS map | 17 |
+| Routes found, of 18,000 | 11,423 |
+| Over a drop, through a surface, or with overstated headroom | 0 |
+| Beside a drop, with no warning | 1 |
+| Width overstated | 16 |
+
+On the final maps, 217 of 6,000 targets have no route, 43 routes warn with no drop within 1 m, and 0.17% of true floor is red. The 13 overstated widths there
+are all within two points of a route's end. They state 2 to 3 m, where the shortest chord through that point is 1.7 to 2.7 m, as it would be across a corner.
