@@ -57,7 +57,7 @@ clients recorded. It needs no building.
 | Promise | A violation is |
 |---|---|
 | 1 | An acknowledged delta on no replica, or on one only while no other member has lost its disk since |
-| 2 | A stored tile that its own log does not produce; replicas that disagree on a version; an acknowledgement that the log contradicts; one id with two contents; `replaces` that names a delta that was not refused, or names one twice; an unreadable disk |
+| 2 | A stored tile that its own log does not produce; replicas that disagree on a version; an acknowledgement that the log contradicts, unless its delta was restored and the log has another epoch by now; one id with two contents; `replaces` that names a delta that was not refused, or names one twice; an unreadable disk |
 | 3 | A reader's version that goes back, also across its restarts; an answer without its version |
 | 4 | A delta applied on a base older than `max_base_age`; a refusal without a final reason, for a base that was not stale, or of an applied delta; a base version that the scout had not read; a `base_digest` that is not the log's view at that version, as after a rebase that only changes the number |
 | 5 | A read, or a view in the tablet's database, whose version, `digest` or `view_digest` the log does not produce; an applied delta that no client submitted |

@@ -18,8 +18,8 @@ counts only if the index names its row id and key.
 
 **Measured.** Of 1,500 databases with random damage, all 885 with one damaged page kept their whole log, and none gained a wrong entry.
 
-**Cost.** Salvaging a log of 21 MB without its root page took 1.4 s. A damaged first page needs room for one copy in the temporary directory. Another
-mission's file is salvaged if exactly its owner's page is damaged.
+**Cost.** Salvaging a log of 21 MB without its root page took 1.4 s. A damaged first page needs room for one copy in the temporary directory.
+The fix [let in another mission's log](salvage-took-another-missions-log.md), and [a power cut](power-cut-ended-the-salvage.md) could still cost the log.
 
 **What stays.** Damage to two such pages. The first page of a file that was upgraded from version 5 or earlier, whose tables begin on other pages.
 A log that does not fit beside the quarantined file stays in that file, and no recovery reads it, which a test expects. Deleting the file first

@@ -8,6 +8,7 @@ and restore them, and the audit accepts a restored delta.
 **Fix.** A scripted case delays the followers' applies, rolls the leader back by 4 s, and restarts the followers, which then cannot know of those
 commits. With the plant, eight of eight seeds and times broke promise 2, in under 10 s each. Without it, the case passes.
 
-**Cost.** No test shows any longer that the random cases of the fault search find this plant. One still does for the consensus search.
+**Review.** The scripted case first replaced the random ones, which were slow but not wrong. They are back beside it, and now catch the plant at
+their second seed. [The audit](audit-excused-a-reused-version.md) no longer accepts every restored delta.
 
 **Tests.** `test_planted_vote_while_recovering_is_caught` and its control in `tests/faults/test_search.py`.

@@ -11,8 +11,9 @@ from msgspec.structs import replace
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.evaluation.history import read_history
+from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import TabletStore
-from tilemesh.protocol.messages import Submit
+from tilemesh.protocol.messages import RestoredDelta, Submit
 from tilemesh.replication.storage import store
 from tilemesh.runtime.records import FaultRecord
 
@@ -115,6 +116,25 @@ def test_changed_record_is_reported(run_copy, is_target, changes, promise, text)
 def test_version_that_goes_back_after_a_restart(run_copy):
     edit_history(run_copy, is_read, lambda r: [r, r | {"boot": 1, "version": r["version"] - 1}])
     assert_violation(run_copy, 3, "after version")
+
+
+def test_restoration_without_a_recovery_excuses_no_other_version(run_copy, monkeypatch):
+    ack = next(ack for ack in read_history(run_copy).acks.values() if ack.version == 1)
+    model, convert_entry = SceneModel(), store.convert_entry
+
+    def convert_restored_entry(entry):
+        term, command = entry
+        if isinstance(command, Submit) and str(command.delta_id) == ack.delta:
+            base = model.encode_view(model.build_view(model.create_state(), command.base_quality))
+            command = RestoredDelta(**msgspec.structs.asdict(command), base=base)
+        return convert_entry(store.StoredEntry(term, command))
+
+    monkeypatch.setattr(store, "convert_entry", convert_restored_entry)
+    assert audit_run(run_copy.path).violations == []
+    edit_history(
+        run_copy, lambda r: is_ack(r) and r["delta"] == ack.delta, lambda r: [r | {"version": 2}]
+    )
+    assert_violation(run_copy, 2, "acknowledged as version 2, but the log applies it as version 1")
 
 
 def test_rebase_that_keeps_the_old_fit(run_copy):

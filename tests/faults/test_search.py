@@ -32,6 +32,7 @@ def test_seed_reproduces_its_run(tmp_path):
         (plants.acknowledge_inherited_entry, "slow_applies", 1),
         (plants.ignore_restart_after_commit, "slow_applies", 1),
         (plants.skip_fsync, "elections", 1),
+        (plants.vote_while_recovering, "elections", 2),
         (plants.read_below_version, "elections", 3),
         (plants.rebase_by_renumbering, "hot_tiles", 4),
     ],

@@ -112,7 +112,7 @@ def test_damaged_page_costs_a_starting_tablet_only_the_views_on_it(path):
         assert sum(view.version == 4 for view in earlier_views) >= 72 - 4096 // 200
 
 
-@pytest.mark.parametrize("name", ["view_tiles", "sqlite_autoindex_owner_1"])
+@pytest.mark.parametrize("name", ["view_tiles", "sqlite_autoindex_owner_1", "owner"])
 def test_damaged_map_of_another_mission_is_not_salvaged(path, name):
     with open_disk(path) as disk:
         write_owner(disk.database, Owner("another", "tablet"))

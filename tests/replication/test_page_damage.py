@@ -3,13 +3,16 @@
 import functools
 import sqlite3
 from contextlib import closing
+from unittest import mock
 
 import pytest
 
 from tests.replication.clients import Writer
 from tests.replication.cluster import start_cluster
+from tests.replication.fakes import PowerLossError
 from tests.replication.test_disk_repair import (
     PAGE_BYTES,
+    FileDisk,
     count_deltas,
     find_page_offset,
     restart_from_file,
@@ -17,8 +20,9 @@ from tests.replication.test_disk_repair import (
     write_long_log,
 )
 from tests.replication.test_log_gaps import recover_lone_log
+from tests.replication.test_override import override_shard
 from tilemesh.replication.storage import store
-from tilemesh.replication.storage.owner import Owner, write_owner
+from tilemesh.replication.storage.owner import ForeignDataError, Owner, check_owner, write_owner
 from tilemesh.replication.storage.records import RecordTable
 
 
@@ -93,15 +97,72 @@ def test_entries_in_the_wal_survive_a_zeroed_first_page(tmp_path):
     assert start_isolated(tmp_path / "node.sqlite", image)[1] == expected
 
 
-@pytest.mark.parametrize("name", ["sqlite_schema", "sqlite_autoindex_owner_1", "tiles"])
+def zero_root_page(database, name):
+    offset = 0 if name == "sqlite_schema" else find_page_offset(database, name)
+    return zero_pages(database.serialize(), offset)
+
+
+def reopen_file(cluster, path):
+    """Like a new process, the new `FileDisk` knows only the files."""
+    cluster.crash_replica(1)
+    cluster.replicas[1].disk.close()
+    cluster.replicas[1].disk = FileDisk(path, None, use_fsync=False)
+
+
+@pytest.mark.parametrize("has_override", [False, True])
+@pytest.mark.parametrize("name", ["sqlite_schema", "owner", "log", "tiles"])
+def test_salvage_is_repeated_after_a_power_cut(tmp_path, name, has_override):
+    database, path = open_image(create_image()), tmp_path / "node.sqlite"
+    (tmp_path / "node.sqlite.damaged").write_bytes(b"an earlier file")
+    cluster = start_cluster(max_base_age=16)
+    cluster.isolate_replica(1)
+    cut_power = mock.patch.object(store, "salvage_records", side_effect=PowerLossError)
+    with cut_power, pytest.raises(PowerLossError):
+        restart_from_file(cluster, 1, path, zero_root_page(database, name))
+    reopen_file(cluster, path)
+    if has_override:
+        override_shard(cluster, {2, 3}, is_running=False)
+    entries = store.read_entries(cluster.start_all().replicas[1].disk.database, 0)
+    assert list(entries) == list(store.read_entries(database, 0))
+
+
+def test_completed_salvage_is_not_repeated(tmp_path):
+    path = tmp_path / "node.sqlite"
+    cluster, _ = start_isolated(path, zero_root_page(open_image(create_image()), "tiles"))
+    (disk := cluster.replicas[1].disk).database.execute("UPDATE owner SET record = x'00'")
+    disk.sync()
+    reopen_file(cluster, path)
+    with mock.patch.object(store, "salvage_records") as salvage_records:
+        cluster.start_all()
+    salvage_records.assert_not_called()
+
+
+@pytest.mark.parametrize("name", ["sqlite_schema", "sqlite_autoindex_owner_1", "tiles", "owner"])
 def test_damaged_database_of_another_mission_is_not_salvaged(tmp_path, name):
     database = open_image(create_image())
     write_owner(database, Owner("another", "replica-001"))
     database.commit()
-    offset = 0 if name == "sqlite_schema" else find_page_offset(database, name)
-    assert (
-        start_isolated(tmp_path / "node.sqlite", zero_pages(database.serialize(), offset))[1] == []
-    )
+    assert start_isolated(tmp_path / "node.sqlite", zero_root_page(database, name))[1] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no other page names the mission")
+def test_database_of_another_mission_without_both_owner_pages_is_not_salvaged(tmp_path):
+    database = open_image(create_image())
+    write_owner(database, Owner("another", "replica-001"))
+    database.commit()
+    offsets = (find_page_offset(database, name) for name in ("owner", "sqlite_autoindex_owner_1"))
+    image = zero_pages(database.serialize(), *offsets)
+    assert start_isolated(tmp_path / "node.sqlite", image)[1] == []
+
+
+@pytest.mark.parametrize("record_id", [0, 1])
+def test_one_corrupt_owner_record_does_not_hide_another_mission(record_id):
+    database = open_image(create_image())
+    write_owner(database, owner := Owner("another", "replica-001"))
+    database.execute("UPDATE owner SET record = x'00' WHERE id = ?", (record_id,))
+    check_owner(database, owner)
+    with pytest.raises(ForeignDataError):
+        check_owner(database, Owner("expected", "replica-001"))
 
 
 @pytest.mark.parametrize("is_free_list_lost", [False, True])

@@ -89,7 +89,7 @@ class Disk(Protocol):
         """The flash that quarantined databases use."""
 
     def copy_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
-        """Return a copy in memory, with `first_page`, of what this boot has last quarantined."""
+        """Return a copy in memory of the last quarantined database, with `first_page` if any."""
 
     def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
         """Delete each quarantined database that can be read and for which `is_redundant` holds."""

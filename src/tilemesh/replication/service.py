@@ -33,7 +33,7 @@ from tilemesh.replication.raft.messages import (
 )
 from tilemesh.replication.sharding.gap_repair import LogRepairedError
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
-from tilemesh.replication.sharding.quarantine import is_redundant
+from tilemesh.replication.sharding.quarantine import copy_salvageable, is_redundant
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import archives, store
 from tilemesh.replication.storage.failures import (
@@ -43,8 +43,7 @@ from tilemesh.replication.storage.failures import (
     diagnose_failure,
     drop_page_cache,
 )
-from tilemesh.replication.storage.owner import create_owner, may_salvage, salvage_owner
-from tilemesh.replication.storage.pages import create_first_page
+from tilemesh.replication.storage.owner import create_owner, may_salvage, read_owner
 from tilemesh.replication.storage.scrubber import Scrubber
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
@@ -388,11 +387,10 @@ class ReplicationService:
                     self._damaged_copy, self._salvages_log = copy, True
             disk.quarantine()
             context.counters["quarantines"] += 1
-        is_empty = not store.is_initialized(disk.database)
-        if is_empty and disk.quarantined_bytes and not self._damaged_copy:
-            repaired = disk.copy_quarantined(create_first_page(store.create_tables))
-            if repaired and salvage_owner(repaired) == owner:
-                self._damaged_copy, self._salvages_log = repaired, True
+        # A salvage commits the owner too. `tilemesh recover` writes neither it nor a shard.
+        is_unused = not store.list_shards(disk.database) and read_owner(disk.database) is None
+        if is_unused and disk.quarantined_bytes and not self._damaged_copy:
+            self._damaged_copy, self._salvages_log = copy_salvageable(disk, owner), True
         if self._damaged_copy:
             store.salvage_records(
                 self._damaged_copy, context.database, copies_log=self._salvages_log

@@ -66,7 +66,9 @@ class SqliteDisk:
         return self._quarantined_bytes
 
     def copy_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
-        if (path := self._quarantined_path) is None:
+        paths = self._list_quarantined_databases()
+        last_path = max(paths, key=lambda path: (len(path.name), path.name), default=None)
+        if (path := self._quarantined_path or last_path) is None:
             return None
         with suppress(OSError, *DATABASE_ERRORS), TemporaryDirectory() as directory:
             copy_path = Path(directory) / path.name
@@ -78,7 +80,7 @@ class SqliteDisk:
         return None
 
     def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
-        for path in (p for p in self._list_quarantined() if not p.name.endswith(("-wal", "-shm"))):
+        for path in self._list_quarantined_databases():
             with suppress(OSError, *DATABASE_ERRORS):
                 with closing(connect_read_only(path.absolute())) as damaged:
                     if not is_redundant(damaged):
@@ -90,6 +92,9 @@ class SqliteDisk:
 
     def _list_quarantined(self) -> list[Path]:
         return list(self._path.parent.glob(f"{self._path.name}.damaged*"))
+
+    def _list_quarantined_databases(self) -> list[Path]:
+        return [p for p in self._list_quarantined() if not p.name.endswith(("-wal", "-shm"))]
 
     def _open_database(self) -> sqlite3.Connection:
         self._check_file()

@@ -203,7 +203,8 @@ class TileAudit:
             if age > self._max_base_age:
                 yield 4, f"{_describe_delta(ack)} was acknowledged on a base {age} versions old"
         is_match = version == remove_epoch(ack.version) and self._list_replays(ack.version)
-        if not (is_match or is_restored):
+        is_superseded = get_epoch(ack.version) != max(self._replay.epoch_starts)
+        if not (is_match or (is_restored and is_superseded)):
             outcome = "does not apply it" if version is None else f"applies it as version {version}"
             yield (
                 2,

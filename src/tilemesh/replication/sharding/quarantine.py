@@ -1,11 +1,28 @@
-"""Decides when a quarantined database can no longer be the last copy of a delta."""
+"""Decides whether a quarantined database is salvaged, and when it is no longer needed."""
 
 import sqlite3
 from collections.abc import Mapping
+from contextlib import suppress
 
+from tilemesh.protocol.hardware import Disk
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
+from tilemesh.replication.storage.owner import Owner, may_salvage, salvage_owner
+from tilemesh.replication.storage.pages import create_first_page
+
+
+def copy_salvageable(disk: Disk, owner: Owner) -> sqlite3.Connection | None:
+    """Return a readable copy of the last quarantined database, unless it is not `owner`'s."""
+    try:
+        with suppress(*DATABASE_ERRORS):
+            copy = disk.copy_quarantined(first_page=b"")
+            if copy and store.is_initialized(copy) and may_salvage(copy, owner):
+                return copy
+    except store.LaterFormatError:
+        return None
+    repaired = disk.copy_quarantined(create_first_page(store.create_tables))
+    return repaired if repaired and salvage_owner(repaired) == owner else None
 
 
 def is_redundant(damaged: sqlite3.Connection, groups: Mapping[int, Group]) -> bool:

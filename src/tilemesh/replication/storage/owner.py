@@ -7,7 +7,7 @@ from typing import Final
 import msgspec
 
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.storage.failures import read_schema
+from tilemesh.replication.storage.failures import DATABASE_ERRORS, read_schema
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 
 
@@ -24,6 +24,8 @@ class Owner(msgspec.Struct, frozen=True, array_like=True):
 
 
 OWNER: Final = RecordTable("owner", "id", "slot", Owner)
+_NAME_ID: Final = 1
+"""Of a second record, whose key names the owner. So the index's page holds a copy of that name."""
 
 
 def create_owner(plan: MissionPlan, node_id: int) -> Owner:
@@ -33,13 +35,17 @@ def create_owner(plan: MissionPlan, node_id: int) -> Owner:
 def write_owner(database: sqlite3.Connection, owner: Owner) -> None:
     OWNER.create(database)
     OWNER.write(database, 0, 0, owner)
+    OWNER.delete_from(database, _NAME_ID)
+    OWNER.write(database, _NAME_ID, str(owner).encode(), owner)
 
 
 def read_owner(database: sqlite3.Connection) -> Owner | None:
-    """Return None for a format without the record, or if the record fails its checksum."""
-    with suppress(CorruptRecordError):
-        if OWNER.schema in read_schema(database):
-            return OWNER.read(database, 0, 0)
+    """Return None for a format without the records, or if each fails its checksum."""
+    if OWNER.schema in read_schema(database):
+        for record_id in (0, _NAME_ID):
+            with suppress(CorruptRecordError):
+                for _, owner in OWNER.scan(database, record_id):
+                    return owner
     return None
 
 
@@ -52,8 +58,14 @@ def salvage_owner(damaged: sqlite3.Connection) -> Owner | None:
 
 
 def may_salvage(damaged: sqlite3.Connection, owner: Owner) -> bool:
-    """As in an intact database, an unreadable record proves no other owner than `owner`."""
-    return OWNER.schema in read_schema(damaged) and salvage_owner(damaged) in (None, owner)
+    """Without a readable record, the index decides. That of an earlier release names nobody."""
+    if OWNER.schema not in read_schema(damaged):
+        return False
+    if stored_owner := salvage_owner(damaged):
+        return stored_owner == owner
+    with suppress(*DATABASE_ERRORS):
+        return OWNER.list_items(damaged, _NAME_ID, b"") in ([], [str(owner).encode()])
+    return True
 
 
 def check_owner(database: sqlite3.Connection, expected: Owner) -> None:
