@@ -34,3 +34,21 @@ These fixes added the writes of small gains and the backup of changed cells. The
 | `field-demo`, seeds 9301 to 9310, median (worst) | 55 (85) | 55 (75) | 3.40 (4.84) | 3.46 (4.28) |
 | `field`, seed 9301 | 205 | 220 | 47.7 | 56.9 |
 | `pollard`, seed 9301 | 165 | 165 | 33.6 | 34.1 |
+
+## From 9700f3f to 7a03c71
+
+The manual's missions were simulated again at 7a03c71, on seeds from 1201, with `--stop-when-usable --set duration_s=330 --set drain_s=0`.
+"Before" is what the manual of 9700f3f stated, and was not run again. Here, bytes count until the map became usable. Figures are medians, with the worst seed
+in brackets. All 35 runs were valid, and every audit was clean.
+
+| Mission | Seeds | Usable before, s | After, s | Sent before, MB | After, MB | Acknowledgement p99 before, s | After, s |
+|---|---|---|---|---|---|---|---|
+| `field` | 5 | 210 (235) | 225 (one not by 330) | 33 (43) | 49 (110 by 330 s) | 11 (18) | 23 (52) |
+| `field-demo` | 20 | 58 (65) | 60 (65) | 2.1 (2.5) | 2.5 (3.1) | 16 (30) | 17 (27) |
+| `pollard` | 5 | 160 (165) | 160 (165) | 25 (26) | 31 (32) | 15 (17) | 13 (21) |
+| `pollard` with `radio.shared_channel=true` and `radio.channels=16` | 5 | 190 (215) | 225 (265) | 55 (61) | 86 (101) | 88 (93) | 117 (147) |
+
+Seeds 1202 to 1205 of `field` were usable after 220, 225, 220 and 225 s. On seed 1201, the scouts had seen enough by 160 s, but floors 7, 9, 10
+and 11 were not usable at 330 s, and the report named no stalled shard. The cost is largest in the large missions whose frames collide.
+
+`pollard-dropout` was stopped after nine minutes of wall time, before it had a report. `field` with 127-byte frames was not run.
