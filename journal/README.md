@@ -107,6 +107,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [archive-omitted-a-corrupt-entry](archive-omitted-a-corrupt-entry.md) | An archive omitted a corrupt entry, and its log's later deltas were never restored |
 | [ascii-ply-with-tabs-refused](ascii-ply-with-tabs-refused.md) | An ASCII PLY with tabs was refused |
 | [audit-after-a-restored-backup](audit-after-a-restored-backup.md) | After a host was restored from a backup, the audit reported invented deltas |
+| [audit-excused-a-reused-version](audit-excused-a-reused-version.md) | The audit did not report a version that was acknowledged to two deltas |
 | [audit-took-a-replicas-view-for-the-tablets](audit-took-a-replicas-view-for-the-tablets.md) | The audit reported a replica's restored view as invented content |
 | [audit-with-another-model](audit-with-another-model.md) | Without the tablet's disk, `audit` and `replay` accepted another model |
 | [backlog-erased-mapped-floor](backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
@@ -296,6 +297,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [planned-swarm-repaired-no-mesh](planned-swarm-repaired-no-mesh.md) | On planned flights, destroyed replicas cut the mesh for good |
 | [points-on-the-wrong-deck](points-on-the-wrong-deck.md) | Inspect and a route's labels mixed up the decks of a floor |
 | [pose-errors-that-remain](pose-errors-that-remain.md) | Slides along a corridor go unnoticed, and bent corridors keep their drift |
+| [power-cut-ended-the-salvage](power-cut-ended-the-salvage.md) | A power cut during the salvage of a damaged database lost its whole log |
 | [printed-label-under-a-marker](printed-label-under-a-marker.md) | In the PDF, a marker's icon could cover text |
 | [quantized-draco-was-too-large](quantized-draco-was-too-large.md) | Quantized glTF under Draco was 32,767 times too large |
 | [quarantined-file-fills-the-flash](quarantined-file-fills-the-flash.md) | A quarantined database kept a replica with a well-filled flash down |
@@ -354,6 +356,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [routes-climbed-beams-and-barriers](routes-climbed-beams-and-barriers.md) | Routes climbed narrow beams, seat backs and steps of 0.6 m |
 | [routes-cross-a-low-rail-beside-a-step](routes-cross-a-low-rail-beside-a-step.md) | A route crossed a knee-high rail beside a step |
 | [routes-crossed-gaps-in-a-rail](routes-crossed-gaps-in-a-rail.md) | Routes passed through the gaps in a single mapped rail |
+| [salvage-took-another-missions-log](salvage-took-another-missions-log.md) | A replica salvaged another mission's log if the owner's page was damaged |
 | [salvaged-log-committed-its-end](salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-ended-out-of-contact](scout-ended-out-of-contact.md) | An exploring scout was out of contact when its sensor stopped, and never delivered |
 | [scout-without-a-camera-kept-its-task](scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
@@ -367,6 +370,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [sheet-drew-a-change-of-another-deck](sheet-drew-a-change-of-another-deck.md) | A deck's collapse was outlined on every sheet of its floor, without "above" |
 | [signs-never-reached-the-tablet](signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
 | [silent-scout-is-assumed-to-stay-near](silent-scout-is-assumed-to-stay-near.md) | Tiles stayed current while a scout out of range mapped them |
+| [silent-upper-shards](silent-upper-shards.md) | The tablet lost contact with upper shards that had a leader |
 | [single-patch-hole-stayed-closed](single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |
 | [site-coordinates-omitted-the-rotation](site-coordinates-omitted-the-rotation.md) | The PDF and the PLY gave wrong site coordinates |
 | [skin-in-bind-pose-refused](skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
