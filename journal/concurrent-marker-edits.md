@@ -16,7 +16,7 @@ guess had a case that lost text. And the next id followed the highest known one,
 record that the winner includes is dropped. Any other becomes a second marker, under a key that every disk derives alike. `collect` uses the same
 merge. A tablet keeps the losing records that it reads from replicas, and reads a silent replica before it writes there. A disk issues ids from its own range.
 
-The same tester then showed that a tablet with a full disk overwrote a losing record on the replicas while it was only in memory. No record is now sent until those
+The same tester then showed that a tablet with a full disk overwrote a losing record on the replicas while it was only in memory. No record is now sent until the losing ones
 that were read for its key are merged on disk.
 
 **Options.** The time of each write would compare two hosts' clocks. One record for each writer needs no read before a write, but

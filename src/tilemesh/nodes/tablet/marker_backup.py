@@ -223,7 +223,8 @@ class MarkerBackup:
         ]
 
     def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
-        unmerged_keys = {record.key for record in self.received_records - self.merged_records}
+        unmerged_records = self.received_records - self.merged_records
+        unmerged_keys = {r.key for r in unmerged_records if r != self._records[r.key]}
         missing = (
             record
             for key, record in self._records.items()
