@@ -17,11 +17,11 @@ A neighbour's last offer does not expire, and its 6-bit sequence number looks ne
 
 Routing was left unchanged. [Earlier trials](field-congestion.md#distant-relays-that-fly) suggest tables in every beacon, or the reverse path.
 
-**Cause 2, narrowed: the tablet voided its own subscriptions.** After two unanswered polls, 14 to 20 s, it drew a new epoch, although
+**Cause 2, open: the tablet voids its own subscriptions.** After two unanswered polls, 14 to 20 s, it drew a new epoch, although
 the leader was heard and the `Subscribe` was under way. Of the 9 statuses of shard 44 that named a subscription, 8 named an earlier
 epoch. One of those, reordered, ended the only confirmed subscription after 0.6 s.
 
-**Fix.** While the target reports that it is connected, an unconfirmed epoch is kept. A status of an earlier epoch ends no
+**A fix that was undone (d1d558b).** While the target reports that it is connected, an unconfirmed epoch is kept. A status of an earlier epoch ends no
 confirmed subscription. A change of target still draws a new epoch, so a round trip of many poll timeouts can still prevent contact.
 
 | | Before | After |
@@ -35,8 +35,11 @@ confirmed subscription. A change of target still draws a new epoch, so a round t
 
 That is one run, which diverges from the first by 150 s. It was stopped before 300 s, still not usable, so no gain in that time is shown.
 
-**Cost.** If a delayed `Subscribe` returns the leader to an earlier epoch, the tablet now notices only after its polls time out.
-Seven small missions, with loss, reordering or a cut-off tablet, delivered the same message types at the same times as before.
+**Why it was undone.** Seven small missions, with loss, reordering or a cut-off tablet, were unchanged by it. But seeds 19, 85 and 95 of the compound fault search,
+3 of 30, then ended with a tablet that never drained, and all three pass without it. A reader of the change found that a delayed `Subscribe` can return the leader
+to an earlier epoch, whose statuses the tablet then ignores without end. Epochs that increase would let the leader refuse such a request; that was not tried.
 
-**Tests.** `tests/nodes/test_slow_subscription.py`, whose delay of 8 s is an expected failure. Cause 1 is the expected failure in
-`tests/network/test_stale_routes.py`, which shows the lost route, but not the detours.
+Withholding the appearance permit while a shard is silent changed nothing in this run.
+
+**Tests.** The expected failures in `tests/nodes/test_slow_subscription.py` show cause 2. That in
+`tests/network/test_stale_routes.py` shows the lost route of cause 1, but not the detours.

@@ -43,7 +43,6 @@ _MAX_PRIORITY_TILE_COUNT: Final = 1000
 _RESYNC_TIMEOUT_S: Final = 20.0
 """Without progress for this long, only queries that need the shard's tiles still wait for it."""
 _MAX_STORED_SEQUENCE_COUNT: Final = 1000
-_MAX_EARLIER_EPOCH_COUNT: Final = 8
 _NO_VIEW: Final = ViewId(0, 0, Quality.EVIDENCE)
 
 
@@ -68,7 +67,6 @@ class ShardSubscription:
         self._tiles = context.placement.get_tiles(shard)
         self._priority_tiles: tuple[int, ...] = ()
         self._epoch = 0
-        self._earlier_epochs = deque[int](maxlen=_MAX_EARLIER_EPOCH_COUNT)
         self._is_subscribed = False
         self._sequences: list[int] = []
         self._rejected_tiles: list[int] = []
@@ -182,12 +180,8 @@ class ShardSubscription:
             return
         # Epoch 0 means that `source` has no subscription, and is also the initial `_epoch`.
         if status.epoch == 0 or status.epoch != self._epoch:
-            if self._is_subscribed and status.epoch in self._earlier_epochs:
-                return  # The status that confirmed `_epoch` may have overtaken this one.
             if self._is_subscribed or not self._missed_poll_count:
                 self._restart(now)
-            elif status.is_connected:  # A new epoch would void the `Subscribe` that is under way.
-                self._missed_poll_count = 1
             return
         self._is_subscribed = True
         if not status.is_connected:
@@ -227,8 +221,6 @@ class ShardSubscription:
             self._resync_deadline_s = now + _RESYNC_TIMEOUT_S
 
     def _restart(self, at_s: float) -> None:
-        if self._epoch:
-            self._earlier_epochs.append(self._epoch)
         self._epoch = self._context.platform.random.randrange(1, 2**32)
         self._is_subscribed = False
         self._sequences, self._rejected_tiles = [], []
