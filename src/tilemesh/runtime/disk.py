@@ -214,11 +214,15 @@ def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
     names = (f"{path}.damaged{f'.{index}' if index else ''}" for index in count())
     name = next(name for name in names if not Path(name).exists())
     with _convert_os_error():
-        # Without its WAL, the database would open as an earlier state after a crash. A WAL without
-        # its database is harmless, since SQLite deletes it.
+        # Without its WAL, the database would open as an earlier state after a crash, under either
+        # name. A WAL without its database is harmless, since SQLite deletes it.
+        Path(f"{name}-wal").unlink(missing_ok=True)  # That of an interrupted call may be outdated.
+        with suppress(OSError):  # There may be no WAL, and FAT has no links.
+            os.link(f"{path}-wal", f"{name}-wal")
         for suffix in ("", "-wal", "-shm"):
             with suppress(FileNotFoundError):
                 Path(f"{path}{suffix}").rename(name + suffix)
+            Path(f"{path}{suffix}").unlink(missing_ok=True)  # A rename onto a link keeps both.
             if use_fsync:
                 sync_path(path.parent)
     _logger.warning("%s is damaged. It is kept as %s, and a new one replaces it.", path, name)
