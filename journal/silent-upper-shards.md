@@ -38,6 +38,9 @@ That is one run, which diverges from the first by 150 s. It was stopped before 3
 **Why it was undone.** Seven small missions, with loss, reordering or a cut-off tablet, were unchanged by it. But seeds 19, 85 and 95 of the compound fault search,
 3 of 30, then ended with a tablet that never drained, and all three pass without it. A reader of the change found that a delayed `Subscribe` can return the leader
 to an earlier epoch, whose statuses the tablet then ignores without end. Epochs that increase would let the leader refuse such a request; that was not tried.
+The leader's repeated batches postponed the polls that would have timed out. On real processes, at 40% loss with reordering, three quick changes of the priority region
+left a live shard silent for the 70 s that were watched in 2 of 3 runs, and in neither of 2 shorter runs after the fix was undone.
+`test_tablet_regains_contact_after_a_delayed_subscribe_of_an_earlier_epoch` guards against that.
 
 Withholding the appearance permit while a shard is silent changed nothing in this run.
 

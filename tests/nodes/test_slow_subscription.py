@@ -4,7 +4,7 @@ from collections import deque
 
 import pytest
 
-from tilemesh.nodes.feed_messages import FeedStatus, Subscribe
+from tilemesh.nodes.feed_messages import STATUS_INTERVAL_S, FeedStatus, Subscribe
 from tilemesh.protocol.mission import TABLET_ID
 
 
@@ -44,3 +44,19 @@ def test_reordered_status_of_an_earlier_epoch_ends_no_subscription(start_swarm):
     swarm.inject(*earlier[1:])
     swarm.run_for(3)
     assert not [e for e in swarm.list_deliveries(Subscribe) if e.message.shard == 0]
+
+
+def test_tablet_regains_contact_after_a_delayed_subscribe_of_an_earlier_epoch(start_swarm):
+    swarm = start_swarm("radio.loss=0", "duration_s=120")
+    subscription = (tablet := swarm.get_node(TABLET_ID))._subscriptions[0]
+    swarm.wait_until(lambda: subscription.contact_s)
+    *_, earlier = (e for e in swarm.list_deliveries(Subscribe) if e.message.shard == 0)
+    tablet.set_priority_tiles(swarm.placement.get_tiles(0)[:1])
+    swarm.wait_until(
+        lambda: subscription._is_subscribed and subscription._epoch != earlier.message.epoch
+    )
+    swarm.inject(*earlier[1:])
+    swarm.run_for(1)
+    injected_s = swarm.now
+    swarm.run_for(STATUS_INTERVAL_S + 2)
+    assert subscription.contact_s > injected_s
