@@ -278,3 +278,22 @@ def test_marker_does_not_wait_for_the_records_of_a_large_collapse(swarm):
     swarm.run_for(1)
     swarm.add_marker("trapped")
     swarm.exchange_until(lambda: not swarm.store.read_marker_list().uncopied_ids, timeout_s=10)
+
+
+def test_tablet_with_a_full_disk_does_not_overwrite_the_copies_of_its_own_edit(swarm, tmp_path):
+    """One replica returns with a spare's concurrent edit, and the tablet is destroyed later."""
+    marker = swarm.add_marker("knocking")
+    (tmp_path / "spare").mkdir()
+    shutil.copy(swarm.path, tmp_path / "spare")
+    spare = AnnotationStore(tmp_path / "spare", swarm.plan.mission_id)
+    spare.reserve_numbers(10)
+    spare.update_marker(marker.id, text="nobody")
+    swarm.store.update_marker(marker.id, text="three trapped")
+    swarm.wait_for_copies()
+    holder_id = swarm.list_deliveries(MarkerSummary)[-1].source
+    swarm.inject(TABLET_ID, holder_id, MarkerRequest(tuple(spare.read_records().values()), None))
+    swarm.run_for(40)  # Without an exchange, the tablet stores nothing.
+    swarm.replace_tablet_disk()
+    swarm.exchange_for(30)
+    texts = sorted(marker.text for marker in swarm.store.read_markers())
+    assert texts == ["nobody", "three trapped"]

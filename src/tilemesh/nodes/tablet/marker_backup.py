@@ -223,8 +223,12 @@ class MarkerBackup:
         ]
 
     def _send_request(self, now: float, node_id: int, holder: _Holder) -> None:
-        unmerged_records = self.received_records - self.merged_records
-        unmerged_keys = {r.key for r in unmerged_records if r != self._records[r.key]}
+        # The losing record, which replicas must keep until the merge, may be the disk's own.
+        unmerged_keys = {
+            r.key
+            for r in self.received_records - self.merged_records
+            if r != self._records[r.key] or r != self.stored_records.get(r.key, r)
+        }
         missing = (
             record
             for key, record in self._records.items()
