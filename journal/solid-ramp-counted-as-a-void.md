@@ -16,4 +16,7 @@ Of about 190 other stored flights, two change a share, and none changes Complete
 
 **Cost.** A void under 1.5 m wide is black again. So is a closed one under a slab that rises from the floor by less than about 25%, whose map equals that of a solid ramp.
 
-**Tests.** The last five in `tests/viewer/test_voids.py`, of which the last is an expected failure.
+**Still open.** An independent test of this fix simulated the rising hall with three seeds. Two were Complete, and one read 28% with a false opening: a single column
+of its 176 m² of solid touched a free cell, which makes an open void. A minimum size of that contact would also hide a real void's narrow opening, and was not tried.
+
+**Tests.** The last six in `tests/viewer/test_voids.py`, of which the last two are expected failures.

@@ -98,3 +98,12 @@ def test_closed_void_under_a_slab_as_gentle_as_a_ramp_is_a_void():
     layer_counts = np.zeros((40, 40), int)
     layer_counts[:28, :30] = np.arange(4, 0, -1).repeat(7)[:, None]
     assert mark_covered_voids(build_covered_columns(layer_counts), HALL).any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one exposed column is an opening")
+def test_solid_ramp_with_one_stray_free_cell_is_no_void():
+    layer_counts = np.zeros((40, 40), int)
+    layer_counts[:28, :30] = np.arange(4, 0, -1).repeat(7)[:, None]
+    volume = build_covered_columns(layer_counts)
+    volume.cells[3, 30, 3] = CELL_FREE
+    assert not mark_covered_voids(volume, HALL).any()
