@@ -413,6 +413,7 @@ One entry per bug: who found it, how it showed, its cause, the fix with its cost
 | [view-and-restored-deltas-count-twice](view-and-restored-deltas-count-twice.md) | After a recovery, the same evidence was merged as the tablet's view and as restored deltas |
 | [viewer-mixes-two-runs](viewer-mixes-two-runs.md) | `view` merged two runs into one map when its directory was replaced |
 | [visit-from-another-floor](visit-from-another-floor.md) | A scout on another floor counted as a visit |
+| [winning-edit-overwrote-the-tablets-own](winning-edit-overwrote-the-tablets-own.md) | A tablet that could not write its markers overwrote the copies of its own edit |
 | [wipe-erases-radii-of-late-drift](wipe-erases-radii-of-late-drift.md) | A wipe erased the error radii if drift was proven after the last delta |
 | [wipe-forgot-a-silent-scout](wipe-forgot-a-silent-scout.md) | A wiped tablet trusted the tiles around a silent scout |
 | [wrong-measurements](wrong-measurements.md) | Measure overstated ledges, and outlived its map |
