@@ -52,3 +52,29 @@ Seeds 1202 to 1205 of `field` were usable after 220, 225, 220 and 225 s. On seed
 and 11 were not usable at 330 s, and the report named no stalled shard. The cost is largest in the large missions whose frames collide.
 
 `pollard-dropout` was stopped after nine minutes of wall time, before it had a report. `field` with 127-byte frames was not run.
+
+## From 9700f3f to d98f682, on real processes
+
+The two commits ran alternately, on 32 AMD EPYC cores that ran nothing else, with compiled kernels:
+
+```sh
+tilemesh run field --seed 1201 --no-viewer --stop-when-usable --set duration_s=330 --set drain_s=1
+```
+
+All six runs were valid, and every audit was clean. Wall and CPU times cover the whole command.
+
+| Seed | Commit | Usable, s | Seen enough, s | Sent until usable, MB | Acknowledgement p99, s | Last floors | Wall, s | CPU, s |
+|---|---|---|---|---|---|---|---|---|
+| 1201 | 9700f3f | 195 | 164 | 36.1 | 17 | 3, 10, 11 | 266 | 1,679 |
+| 1201 | d98f682 | not by 330 | 171 | 105.5 by the end | 104 | 10, 11 | 373 | 3,163 |
+| 1202 | 9700f3f | 210 | 185 | 34.1 | 10 | 2 | 282 | 1,689 |
+| 1202 | d98f682 | 255 | 191 | 57.4 | 56 | 11 | 331 | 2,639 |
+| 1203 | 9700f3f | 225 | 190 | 37.8 | 18 | 10 | 296 | 1,808 |
+| 1203 | d98f682 | 325 | 187 | 90.5 | 50 | 10 | 375 | 3,056 |
+| Median | 9700f3f | 210 | 185 | 36.1 | 17 | | 282 | 1,689 |
+| Median | d98f682 | 325 | 187 | 90.5 | 56 | | 373 | 3,056 |
+
+Every run of d98f682 was later than every run of 9700f3f, although the flights took about as long. The run that was usable at 325 s ended 6 s
+afterwards, so it does not show that the map stayed usable for 30 s. The longer missions explain part of the CPU time; the mean load also rose from
+about 6 cores to 8. Seeds 1202 and 1203 were 35 and 100 s later than their simulations at 7a03c71. These runs do not show why, nor which fix costs
+the time. [The silent upper shards](silent-upper-shards.md) has what is known of seed 1201.
