@@ -1,10 +1,11 @@
 """The mission plan: everything that a node knows before launch.
 
-Node ids are dense: 0 is the tablet, 1 to `replica_count` are replicas, and the rest are scouts.
+A node's role comes from the roster: `tablet_ids`, `replica_ids` and `scout_ids`.
 """
 
 import bisect
 import hashlib
+from collections.abc import Sequence
 from typing import Final, Literal
 
 import msgspec
@@ -92,10 +93,22 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         """Tells the data of different missions apart, without revealing `key`."""
         return hashlib.blake2s(self.key, digest_size=8, person=b"mission").hexdigest()
 
+    @property
+    def tablet_ids(self) -> Sequence[int]:
+        return (TABLET_ID,)
+
+    @property
+    def replica_ids(self) -> Sequence[int]:
+        return range(1, self.replica_count + 1)
+
+    @property
+    def scout_ids(self) -> Sequence[int]:
+        return range(self.replica_count + 1, self.drone_count + 1)
+
     def get_role(self, node_id: int) -> Role:
-        if node_id == TABLET_ID:
+        if node_id in self.tablet_ids:
             return "tablet"
-        return "replica" if node_id <= self.replica_count else "scout"
+        return "replica" if node_id in self.replica_ids else "scout"
 
     def get_node_name(self, node_id: int) -> str:
         return "tablet" if node_id == TABLET_ID else f"{self.get_role(node_id)}-{node_id:03d}"
