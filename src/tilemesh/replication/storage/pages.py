@@ -14,6 +14,12 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS
 PAGE_BYTES: Final = 4096
 _PAGE_COUNT: Final = slice(28, 32)
 _FREE_PAGE_COUNT: Final = slice(36, 40)
+_INTEGRITY_QUERY: Final = (
+    "PRAGMA integrity_check(1000000)"
+    if sqlite3.sqlite_version_info >= (3, 46)
+    else "SELECT * FROM pragma_integrity_check(1000000) LIMIT 1"
+)
+"""From 3.46 on, the function takes its argument for a table. Before, the pragma raises an error."""
 
 Row = tuple[Any, ...]
 
@@ -35,8 +41,7 @@ def read_orphaned_rows(damaged: sqlite3.Connection) -> Iterator[Row]:
     Such a page is read as the root of a table, in a copy. Free pages hold deleted rows, so nothing
     is yielded unless their list is intact.
     """
-    query = "SELECT * FROM pragma_integrity_check(1000000) LIMIT 1"
-    (report,) = damaged.execute(query).fetchone()
+    (report,) = damaged.execute(_INTEGRITY_QUERY).fetchone()
     if re.search("freelist|2nd reference", report, re.IGNORECASE):
         return
     with closing(sqlite3.connect(":memory:")) as copy:
