@@ -1,1 +1,1 @@
-"""Checkers, fault missions and the browser driver that tests/ and benchmarks/ share."""
+"""Helpers, checkers and fault searches that tests/ and benchmarks/ share."""

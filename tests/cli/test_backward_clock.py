@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.cli.test_driver_readings import ScriptedDriver, directory  # noqa: F401
+from testbed.cli.drivers import ScriptedDriver, directory  # noqa: F401
 from tilemesh.hardware import run_node
 
 

@@ -4,7 +4,7 @@ import shutil
 
 from typer.testing import CliRunner
 
-from tests.evaluation.conftest import TINY_MISSION
+from testbed.evaluation.missions import TINY_MISSION
 from tilemesh import api
 from tilemesh.cli.main import app
 from tilemesh.viewer.annotations import AnnotationStore

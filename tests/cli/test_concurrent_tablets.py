@@ -8,8 +8,12 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from tests.runtime import test_collection
-from tests.runtime.test_collection import END_S, NAME, append_boot
+from testbed.runtime.collection import (
+    END_S,
+    NAME,
+    append_boot,
+    hosts,  # noqa: F401
+)
 from tilemesh.nodes.tablet.node import create_map_layout
 from tilemesh.nodes.tablet.store import CellChange, ChangedCell, SwarmStatus, TabletStore
 from tilemesh.protocol.messages import Quality
@@ -24,7 +28,7 @@ from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive
 from tilemesh.viewer.marker_collection import collect_markers
 
-hosts = test_collection.hosts
+# ruff: noqa: F811
 
 
 def open_markers(directory):

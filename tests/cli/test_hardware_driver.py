@@ -15,10 +15,9 @@ import numpy as np
 import pytest
 import trimesh
 
-from tests.cli.commands import run_command, start_command
-from tests.cli.test_run import TINY_SCENARIO
-from tests.compatibility.frame_radio_driver import BenchDrone
-from tests.runtime.fakes import create_hosts, wait_until
+from testbed.cli.commands import TINY_SCENARIO, run_command, start_command
+from testbed.compatibility.frame_radio_driver import BenchDrone
+from testbed.runtime.fakes import create_hosts, wait_until
 from tilemesh.hardware import (
     BROADCAST,
     FlightPhase,

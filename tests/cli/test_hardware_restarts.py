@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.cli.test_driver_readings import FRAME, ScriptedDriver, directory  # noqa: F401
+from testbed.cli.drivers import FRAME, ScriptedDriver, directory  # noqa: F401
 from tilemesh.exploration.navigator import Navigator
 from tilemesh.hardware import run_node
 from tilemesh.runtime.node_files import claim_node_files, lock_node_files

@@ -5,8 +5,8 @@ import sqlite3
 
 import pytest
 
-from tests.evaluation.conftest import TINY_MISSION
-from tests.runtime.fakes import create_hosts, create_world
+from testbed.evaluation.missions import TINY_MISSION
+from testbed.runtime.fakes import create_hosts, create_world
 from tilemesh import api
 from tilemesh.cli.deploy import collect_hosts
 from tilemesh.cli.recover import recover_shards

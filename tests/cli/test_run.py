@@ -6,20 +6,8 @@ import sys
 
 import pytest
 
-from tests.cli.commands import run_command
-from tests.runtime.fakes import create_hosts
-
-TINY_SCENARIO = """
-duration_s = 30
-drain_s = 0
-[building]
-floors = 1
-width_m = 12
-depth_m = 12
-stairwells = 1
-[swarm]
-drones = 5
-"""
+from testbed.cli.commands import TINY_SCENARIO, run_command
+from testbed.runtime.fakes import create_hosts
 
 
 def read_report(directory):

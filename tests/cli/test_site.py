@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.cli.commands import run_command
-from tests.runtime.fakes import create_hosts
+from testbed.cli.commands import run_command
+from testbed.runtime.fakes import create_hosts
 from tilemesh.api import evaluate_mission, run_mission
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError

@@ -17,7 +17,7 @@ import pytest
 import trimesh
 from typer.testing import CliRunner
 
-from tests.cli.commands import start_command
+from testbed.cli.commands import start_command
 from tilemesh import api
 from tilemesh.cli.main import app
 

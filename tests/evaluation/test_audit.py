@@ -8,6 +8,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from testbed.evaluation.histories import assert_violation, edit_history, is_ack
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.evaluation.history import read_history
@@ -18,25 +19,6 @@ from tilemesh.replication.storage import store
 from tilemesh.runtime.records import FaultRecord
 
 REPLICAS = ("replica-001", "replica-002", "replica-003")
-
-
-def assert_violation(directory, promise, text):
-    violations = audit_run(directory.path).violations
-    prefix = f"promise {promise}: "
-    assert any(line.startswith(prefix) and text in line for line in violations), violations
-
-
-def edit_history(directory, is_target, edit):
-    """Replace the first matching record with the records that `edit` returns."""
-    for name in directory.list_clients():
-        records = list(directory.read_history(name))
-        for index, record in enumerate(records):
-            if is_target(record):
-                records[index : index + 1] = edit(record)
-                lines = msgspec.json.Encoder().encode_lines(records)
-                directory.get_history_path(name).write_bytes(lines)
-                return
-    pytest.fail("the mission has no matching history record")
 
 
 @contextmanager
@@ -71,10 +53,6 @@ def is_read(record):
 
 def is_rebase(record):
     return record["event"] == "submit" and record["replaces"]
-
-
-def is_ack(record):
-    return record["event"] == "ack"
 
 
 def is_refusal(record):

@@ -5,9 +5,9 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from tests.evaluation.conftest import TINY_MISSION
-from tests.evaluation.test_sweep import run_sweep
-from tests.world.mesh_sites import create_boxes, create_storeys
+from testbed.evaluation.missions import TINY_MISSION
+from testbed.evaluation.sweeps import run_sweep
+from testbed.world.mesh_sites import create_boxes, create_storeys
 from tilemesh import api
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 import trimesh
 
-from tests.evaluation.conftest import SMALL_BUILDING, TINY_MISSION
-from tests.evaluation.maps import create_true_cells, create_updates, subdivide_building
+from testbed.evaluation.maps import create_true_cells, create_updates, subdivide_building
+from testbed.evaluation.missions import SMALL_BUILDING, TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth

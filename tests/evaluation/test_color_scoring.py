@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 import trimesh
 
-from tests.evaluation.maps import create_true_cells, create_updates, subdivide_building
+from testbed.evaluation.maps import create_true_cells, create_updates, subdivide_building
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scorer import Scorer
 from tilemesh.evaluation.true_mesh import create_true_mesh

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.evaluation.conftest import EXPLORING, TINY_MISSION
+from testbed.evaluation.missions import EXPLORING, TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.reports.summary import summarize_report
 

@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from tests.evaluation.conftest import TINY_MISSION
-from tests.runtime.fakes import create_pilot, run_fake_mission
+from testbed.evaluation.missions import TINY_MISSION
+from testbed.runtime.fakes import create_pilot, run_fake_mission
 from tilemesh.evaluation.reports.diagnosis import measure_pose_error
 from tilemesh.evaluation.reports.flight_causes import list_flight_causes
 from tilemesh.evaluation.reports.node_series import read_node_series

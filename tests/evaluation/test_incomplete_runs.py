@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from testbed.evaluation.histories import find_writer
 from tilemesh.evaluation.audit import run_audit
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
@@ -18,13 +19,6 @@ from tilemesh.evaluation.run_evaluation import evaluate_run
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.records import FaultRecord
 from tilemesh.scenario.errors import ScenarioError
-
-
-def find_writer(directory):
-    crashed_names = directory.read_run().faults[1].nodes
-    return next(
-        a.node for a in read_history(directory).acks.values() if a.node not in crashed_names
-    )
 
 
 def add_fault(directory, kind, name, at_s, end_s):

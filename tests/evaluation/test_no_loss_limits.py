@@ -1,19 +1,16 @@
 """Drained missions against the limits of the no-loss check."""
 
-from pathlib import Path
-
 import pytest
 
-from tests.evaluation.conftest import DROPOUT, TINY_MISSION
+from testbed.evaluation.missions import DROPOUT, TINY_MISSION
+from testbed.nodes.swarm import SMALL_SCENARIO_PATH
 from tilemesh import api
-
-SMALL_SCENARIO = Path(__file__).parents[1] / "nodes" / "small.toml"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="sparse returns map too little floor")
 def test_sensor_of_8_by_8_pixels_loses_no_surface(tmp_path):
     sensor = ["sensor.width=8", "sensor.height=8", "sensor.fov_deg=45", "sensor.range_m=4"]
-    report = api.run_mission(api.load_scenario(SMALL_SCENARIO, sensor), tmp_path).report
+    report = api.run_mission(api.load_scenario(SMALL_SCENARIO_PATH, sensor), tmp_path).report
     assert not report.no_loss_failures
 
 

@@ -9,8 +9,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.runtime.fakes import create_hosts, create_world
-from tests.runtime.test_collection import append_boot
+from testbed.runtime.collection import append_boot
+from testbed.runtime.fakes import create_hosts, create_world
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.replication.storage import store

@@ -8,8 +8,8 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.evaluation.conftest import TINY_MISSION
-from tests.evaluation.test_incomplete_runs import find_writer
+from testbed.evaluation.histories import find_writer
+from testbed.evaluation.missions import TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run

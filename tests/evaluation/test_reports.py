@@ -20,7 +20,7 @@ from rich.console import Console
 from scipy.spatial import KDTree
 from typer.testing import CliRunner
 
-from tests.evaluation.conftest import DROPOUT, TINY_MISSION
+from testbed.evaluation.missions import DROPOUT, TINY_MISSION
 from tilemesh import api
 from tilemesh.cli.display import format_progress_line, render_progress
 from tilemesh.cli.main import app

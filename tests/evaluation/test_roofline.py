@@ -5,7 +5,7 @@ import html
 import pytest
 from msgspec.structs import replace
 
-from tests.evaluation.conftest import EXPLORING, TINY_MISSION
+from testbed.evaluation.missions import EXPLORING, TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.node_series import read_node_series

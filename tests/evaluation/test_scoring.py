@@ -3,13 +3,13 @@
 import numpy as np
 import pytest
 
-from tests.evaluation.conftest import SMALL_BUILDING
-from tests.evaluation.maps import (
+from testbed.evaluation.maps import (
     create_rectangle,
     create_true_cells,
     create_updates,
     subdivide_building,
 )
+from testbed.evaluation.missions import SMALL_BUILDING
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scorer import Scorer
 from tilemesh.evaluation.scoring.visibility import Outage

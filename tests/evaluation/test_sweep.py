@@ -6,7 +6,8 @@ import signal
 import pytest
 from typer.testing import CliRunner
 
-from tests.evaluation.conftest import TINY_MISSION
+from testbed.evaluation.missions import TINY_MISSION
+from testbed.evaluation.sweeps import OPTIONS, run_sweep
 from tilemesh import api
 from tilemesh.cli.main import app
 from tilemesh.evaluation.sweeps.plan import plan_sweep, split_values
@@ -14,8 +15,6 @@ from tilemesh.evaluation.sweeps.results import write_results
 from tilemesh.evaluation.sweeps.sweep import Sweep, SweepOptions
 from tilemesh.runtime.json_files import write_json
 from tilemesh.scenario.errors import ScenarioError
-
-OPTIONS = SweepOptions("simulate", stop_when_usable=False)
 
 
 @pytest.fixture
@@ -104,12 +103,6 @@ def test_directory_with_other_content_is_refused(tmp_path, copy_mission):
         Sweep(runs, tmp_path, SweepOptions("run", stop_when_usable=False), copy_mission)
     with pytest.raises(ScenarioError, match="not empty"):
         Sweep(runs, tmp_path / "runs", OPTIONS, copy_mission)
-
-
-def run_sweep(directory, run_mission, *settings, source="demo", seed_count=1):
-    sweep = Sweep(plan_sweep(source, settings, seed_count), directory, OPTIONS, run_mission)
-    list(sweep.run_missions(1))
-    return sweep.list_results()
 
 
 def test_finished_runs_are_kept_when_a_key_gets_a_second_value(tmp_path, copy_mission):

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.exploration.swarm import create_plan
+from testbed.exploration.worlds import create_plan
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import COMPLETE, TOUCHED
 from tilemesh.exploration.survey import Survey

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import pytest
 
 from testbed.exploration.swarm import Swarm
-from tests.exploration.swarm import create_plan, create_world
+from testbed.exploration.worlds import create_plan, create_world
 from tilemesh.exploration.contact import ContactSearch, Links
 from tilemesh.exploration.trail import Trail
 from tilemesh.protocol.mission import TABLET_ID

@@ -9,8 +9,9 @@ import pytest
 import trimesh
 
 from testbed.exploration.buildings import SITES
+from testbed.exploration.flights import TOWER, fly_until
 from testbed.exploration.swarm import Swarm
-from tests.exploration.swarm import create_plan, create_scenario, create_world
+from testbed.exploration.worlds import create_plan, create_scenario, create_world
 from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.navigator import Navigator
 from tilemesh.exploration.pilot import estimate_pilot_bytes
@@ -25,14 +26,6 @@ from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.building import Building
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import build_world, plan_world
-
-TOWER = ("building.floors=6", "building.collapse=0")
-
-
-def fly_until(swarm, condition, timeout_s, max_collision_count=0):
-    is_reached = swarm.run_until(condition, timeout_s)
-    assert len(swarm.collision_times_s) <= max_collision_count
-    assert is_reached, {node_id: node.get_activity() for node_id, node in swarm.nodes.items()}
 
 
 def get_flags(swarm):

@@ -1,10 +1,9 @@
 """After a passing outage, no drone keeps a role or waits for another one for good."""
 
+from testbed.exploration.flights import TOWER, fly_until, is_deployed, run_outage
 from testbed.exploration.swarm import Swarm
-from tests.exploration.swarm import create_world
-from tests.exploration.test_navigator import TOWER, fly_until
-from tests.exploration.test_station_return import is_deployed, run_outage
-from tests.network.test_delivery import create_pair
+from testbed.exploration.worlds import create_world
+from testbed.mesh.topologies import create_pair
 
 
 def test_idle_scouts_serve_a_region_after_an_outage():

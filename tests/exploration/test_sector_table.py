@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.exploration.swarm import create_plan
+from testbed.exploration.worlds import create_plan
 from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.sector_table import Digest, SectorTable, Update
 from tilemesh.exploration.sectors import COMPLETE, FLAG_COUNT, SEEN_OCTANTS, is_finished

@@ -2,29 +2,10 @@
 
 import pytest
 
+from testbed.exploration.flights import TOWER, fly_until, is_deployed, run_outage
 from testbed.exploration.swarm import Node, Swarm
-from tests.exploration.swarm import create_world
-from tests.exploration.test_navigator import TOWER, fly_until
+from testbed.exploration.worlds import create_world
 from tilemesh.protocol.hardware import FlightPhase, FlightState
-from tilemesh.protocol.stations import plan_stations
-
-
-def list_floors(swarm):
-    replicas = (node for n, node in swarm.nodes.items() if swarm.plan.get_role(n) == "replica")
-    return [swarm.plan.get_floor(replica.get_position()[2]) for replica in replicas]
-
-
-def is_deployed(swarm):
-    planned_floors = [swarm.plan.get_floor(z) for _, _, z in plan_stations(swarm.plan)]
-    activities = {swarm.nodes[n + 1].get_activity() for n in range(swarm.plan.replica_count)}
-    return activities == {"relaying"} and list_floors(swarm) == planned_floors
-
-
-def run_outage(swarm, duration_s):
-    with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(Node, "list_neighbours", lambda self: [])
-        patch.setattr(Node, "get_uplink", lambda self: None)
-        swarm.run_until(lambda: False, duration_s)
 
 
 @pytest.mark.parametrize(("start_s", "durations_s"), [(2, [60]), (100, [35]), (100, [70, 70])])

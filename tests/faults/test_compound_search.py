@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.faults import plants
-from tests.faults.compound_cases import COMPOUND_MIXES, create_compound_case
-from tests.faults.verdict import check_case
+from testbed.faults import mutations
+from testbed.faults.compound_cases import COMPOUND_MIXES, create_compound_case
+from testbed.faults.verdict import check_case
 
 FAULT_COUNTERS = {
     "damaged_records": "damaged_records",
@@ -18,18 +18,18 @@ FAULT_COUNTERS = {
 @pytest.mark.parametrize("seed", range(len(COMPOUND_MIXES)), ids=COMPOUND_MIXES)
 def test_promises_and_progress_hold(seed):
     verdict = check_case(create_compound_case(seed))
-    assert verdict.violations == [], f"python -m tests.faults.search --compound --seeds {seed}"
+    assert verdict.violations == [], f"python -m testbed.faults.search --compound --seeds {seed}"
     assert min(verdict.counts["acknowledged"], verdict.counts[FAULT_COUNTERS[COMPOUND_MIXES[seed]]])
 
 
 @pytest.mark.parametrize(
     ("plant", "mix", "message"),
     [
-        (plants.skip_scrubbing, "damaged_records", "cannot be read"),
-        (plants.truncate_at_corrupt_entry, "damaged_logs", "is on no replica"),
-        (plants.stop_tablet_on_full_disk, "full_disks", "check_no_node_stopped"),
-        (plants.omit_reserves, "overlapping_outages", "progress: not drained"),
-        (plants.ignore_recovery, "lost_quorum", "progress: not drained"),
+        (mutations.skip_scrubbing, "damaged_records", "cannot be read"),
+        (mutations.truncate_at_corrupt_entry, "damaged_logs", "is on no replica"),
+        (mutations.stop_tablet_on_full_disk, "full_disks", "check_no_node_stopped"),
+        (mutations.omit_reserves, "overlapping_outages", "progress: not drained"),
+        (mutations.ignore_recovery, "lost_quorum", "progress: not drained"),
     ],
 )
 def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, message):

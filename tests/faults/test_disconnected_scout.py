@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.faults.cases import Case
-from tests.faults.field_cases import FieldLayout
-from tests.faults.verdict import check_case
+from testbed.faults.cases import Case
+from testbed.faults.field_cases import FieldLayout
+from testbed.faults.verdict import check_case
 from tilemesh.runtime.run_directory import RunDirectory
 
 

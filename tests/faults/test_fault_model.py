@@ -1,7 +1,7 @@
 """The fault model holds a loss back only while the swarm has not healed."""
 
-from tests.faults.cases import SPARES, Case
-from tests.faults.verdict import check_case
+from testbed.faults.cases import SPARES, Case
+from testbed.faults.verdict import check_case
 
 
 def test_replica_of_a_healed_swarm_is_destroyed_although_the_tablet_is_a_voter():

@@ -2,26 +2,26 @@
 
 import pytest
 
-from tests.faults import plants
-from tests.faults.field_cases import FIELD_MIXES, create_field_case
-from tests.faults.verdict import check_case
+from testbed.faults import mutations
+from testbed.faults.field_cases import FIELD_MIXES, create_field_case
+from testbed.faults.verdict import check_case
 
 
 @pytest.mark.parametrize("seed", range(len(FIELD_MIXES)), ids=FIELD_MIXES)
 def test_promises_and_progress_hold(seed):
     verdict = check_case(create_field_case(seed))
-    assert verdict.violations == [], f"python -m tests.faults.search --field --seeds {seed}"
+    assert verdict.violations == [], f"python -m testbed.faults.search --field --seeds {seed}"
     assert verdict.counts["acknowledged"] > 100
 
 
 @pytest.mark.parametrize(
     ("plant", "mix", "check"),
     [
-        (plants.drop_slow_member, "slow_member", "check_acknowledged_survives"),
-        (plants.omit_tablet_witness, "attrition", "check_every_delta_resolved"),
-        (plants.write_in_one_pack, "pack", "check_acknowledged_survives"),
-        (plants.launch_with_odd_voter_count, "launch", "progress: no delta was acknowledged"),
-        (plants.disown_invitation, "new_member", "progress: not drained"),
+        (mutations.drop_slow_member, "slow_member", "check_acknowledged_survives"),
+        (mutations.omit_tablet_witness, "attrition", "check_every_delta_resolved"),
+        (mutations.write_in_one_pack, "pack", "check_acknowledged_survives"),
+        (mutations.launch_with_odd_voter_count, "launch", "progress: no delta was acknowledged"),
+        (mutations.disown_invitation, "new_member", "progress: not drained"),
     ],
 )
 def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, check):

@@ -6,9 +6,9 @@ from collections import defaultdict
 
 import pytest
 
-from tests.faults.cases import ONE_GROUP, Case, create_case
-from tests.faults.field_cases import REPAIR_S
-from tests.faults.verdict import check_case
+from testbed.faults.cases import ONE_GROUP, Case, create_case
+from testbed.faults.field_cases import REPAIR_S
+from testbed.faults.verdict import check_case
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.reconfiguration import Reconfigurer

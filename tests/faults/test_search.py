@@ -2,16 +2,16 @@
 
 import pytest
 
-from tests.faults import plants
-from tests.faults.cases import MIXES, ONE_GROUP, Case, create_case
-from tests.faults.verdict import check_case
+from testbed.faults import mutations
+from testbed.faults.cases import MIXES, ONE_GROUP, Case, create_case
+from testbed.faults.verdict import check_case
 from tilemesh.replication.sharding.shard import Shard
 
 
 @pytest.mark.parametrize("seed", range(len(MIXES)))
 def test_promises_and_progress_hold(seed):
     verdict = check_case(create_case(seed))
-    assert verdict.violations == [], f"python -m tests.faults.search --seeds {seed}"
+    assert verdict.violations == [], f"python -m testbed.faults.search --seeds {seed}"
     assert verdict.counts["acknowledged"] > 0
 
 
@@ -26,15 +26,15 @@ def test_seed_reproduces_its_run(tmp_path):
 @pytest.mark.parametrize(
     ("plant", "mix", "promise"),
     [
-        (plants.skip_duplicate_check, "hot_tiles", 2),
-        (plants.check_age_before_duplicate, "hot_tiles", 2),
-        (plants.acknowledge_one_copy, "elections", 1),
-        (plants.acknowledge_inherited_entry, "slow_applies", 1),
-        (plants.ignore_restart_after_commit, "slow_applies", 1),
-        (plants.skip_fsync, "elections", 1),
-        (plants.vote_while_recovering, "elections", 2),
-        (plants.read_below_version, "elections", 3),
-        (plants.rebase_by_renumbering, "hot_tiles", 4),
+        (mutations.skip_duplicate_check, "hot_tiles", 2),
+        (mutations.check_age_before_duplicate, "hot_tiles", 2),
+        (mutations.acknowledge_one_copy, "elections", 1),
+        (mutations.acknowledge_inherited_entry, "slow_applies", 1),
+        (mutations.ignore_restart_after_commit, "slow_applies", 1),
+        (mutations.skip_fsync, "elections", 1),
+        (mutations.vote_while_recovering, "elections", 2),
+        (mutations.read_below_version, "elections", 3),
+        (mutations.rebase_by_renumbering, "hot_tiles", 4),
     ],
 )
 def test_planted_bug_is_caught(monkeypatch, plant, mix, promise):
@@ -76,6 +76,6 @@ def test_leader_with_an_old_disk_loses_no_delta(monkeypatch):
 
 
 def test_planted_vote_while_recovering_is_caught(monkeypatch):
-    plants.vote_while_recovering(monkeypatch)
+    mutations.vote_while_recovering(monkeypatch)
     violations = check_rollback_of_a_leader(monkeypatch).violations
     assert any(violation.startswith("promise 2:") for violation in violations)

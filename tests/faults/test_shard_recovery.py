@@ -5,11 +5,11 @@ import functools
 
 import pytest
 
-from tests.faults import plants
-from tests.faults.cases import Case
-from tests.faults.compound_cases import FIVE_REPLICAS
-from tests.faults.field_cases import FieldLayout, create_field_case
-from tests.faults.verdict import check_case
+from testbed.faults import mutations
+from testbed.faults.cases import Case
+from testbed.faults.compound_cases import FIVE_REPLICAS
+from testbed.faults.field_cases import FieldLayout, create_field_case
+from testbed.faults.verdict import check_case
 from tilemesh.replication.raft import quorum
 
 
@@ -74,7 +74,7 @@ def test_search_checks_progress_after_the_loss_of_floors(monkeypatch):
     fault = {"kind": "destroy", "target": "drones", "at_s": 40, "count": 5, "floors": [1, 2]}
     layout = FieldLayout(replica_count=3, scout_count=1, floor_count=3, seed=1)
     faults = [fault, create_fault("wipe", "tablet", 44)]
-    plants.ignore_recovery(monkeypatch)
+    mutations.ignore_recovery(monkeypatch)
     assert has_stall(
         check_case(Case(1, "floors", layout, duration_s=45, is_field=True, faults=faults))
     )

@@ -4,17 +4,17 @@ import json
 
 import pytest
 
-from testbed.independent.observations import read_memberships
-from testbed.independent.violations import find_violations
-from testbed.independent.write_checks import check_refused_not_applied
-from tests.independent import check
-from tests.independent.test_checks import (
+from testbed.independent import check
+from testbed.independent.examples import (
     REPLICAS,
     Example,
     create_entry,
     create_read,
     create_submit,
 )
+from testbed.independent.observations import read_memberships
+from testbed.independent.violations import find_violations
+from testbed.independent.write_checks import check_refused_not_applied
 
 EPOCH_START = 3_000_000
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import pytest
 
+from testbed.independent.check import count_records, main
 from testbed.independent.observations import TILEMESH_EXECUTABLE, load_observations
 from testbed.independent.violations import find_violations
-from tests.independent.check import count_records, main
 
 
 def assert_faults_hit_under_load(observations, scenario_path):

@@ -4,40 +4,14 @@ import pytest
 
 from testbed.exploration.buildings import SITES
 from testbed.exploration.swarm import Swarm
-from tests.faults.cases import Case
-from tests.faults.field_cases import FieldLayout
-from tests.faults.verdict import check_case
-from tests.sample_data import get_sample_path
+from testbed.faults.cases import Case
+from testbed.faults.field_cases import FieldLayout
+from testbed.faults.verdict import check_case
+from testbed.localization.planned_flights import is_ever_lost, list_lost_planned_scouts
+from testbed.sample_data import get_sample_path
 from tilemesh.api import load_scenario
-from tilemesh.localization.localizer import Localizer
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.scenario.loader import parse_scenario
 from tilemesh.world.world import build_world
-
-
-def is_ever_lost(world, timed_frames):
-    localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
-    for t, frame in timed_frames:
-        localizer.correct_frame(t, frame)
-        if localizer.is_lost:
-            return True
-    return False
-
-
-def list_lost_planned_scouts(building, seed):
-    document = {"seed": seed, "duration_s": 30, "swarm": {"drones": 16}, "building": building}
-    world = build_world(parse_scenario(document))
-    return [
-        node_id
-        for node_id in world.flight_plan.flights
-        if is_ever_lost(
-            world,
-            (
-                (t, world.render_frame(node_id, index))
-                for index, t in enumerate(world.get_frame_times(node_id))
-            ),
-        )
-    ]
 
 
 @pytest.mark.parametrize("seed", [1, 3])

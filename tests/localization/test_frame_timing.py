@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from tests.localization.flights import build_flight_world
+from testbed.localization.flights import build_flight_world
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.localization.flights import build_flight_world, displace_scout, fly_scouts
+from testbed.localization.flights import build_flight_world, displace_scout, fly_scouts
 from tilemesh.localization.motion_check import MotionCheck
 
 

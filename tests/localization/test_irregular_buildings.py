@@ -3,20 +3,15 @@
 import numpy as np
 import pytest
 
+from testbed.localization.buildings import BUILDINGS, HELD_OUT_BUILDINGS
+from testbed.localization.flights import DRIFT, fly_scouts
+from testbed.localization.planned_flights import create_world
 from testbed.pose_errors import measure_coverage
-from tests.localization.buildings import BUILDINGS, HELD_OUT_BUILDINGS, write_scenario
-from tests.localization.flights import DRIFT, fly_scouts
 from tilemesh.localization.consistency import POINT_DTYPE
 from tilemesh.localization.relocalization import search_shift
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.runtime.simulator.simulator import simulate
-from tilemesh.scenario.loader import load_scenario
-from tilemesh.world.world import build_world
-
-
-def create_world(directory, name, *overrides, seed=21):
-    return build_world(load_scenario(write_scenario(directory, name), overrides, seed))
 
 
 def explore_building(directory, name, *overrides):

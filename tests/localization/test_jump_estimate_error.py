@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.localization.flights import build_flight_world
+from testbed.localization.flights import build_flight_world
 from tilemesh.api import load_scenario
 from tilemesh.localization.jump_detector import JumpDetector
 from tilemesh.localization.localizer import Localizer

@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.localization.flights import build_flight_world
+from testbed.localization.flights import build_flight_world
 from tilemesh.localization.localizer import Localizer
 
 

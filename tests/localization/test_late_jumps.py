@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from tests.localization.flights import build_flight_world, displace_scout
+from testbed.localization.flights import build_flight_world, displace_scout
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone

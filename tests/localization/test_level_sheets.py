@@ -3,7 +3,7 @@
 import pytest
 import trimesh
 
-from tests.localization.test_false_alarms import list_lost_planned_scouts
+from testbed.localization.planned_flights import list_lost_planned_scouts
 
 THIN_SHEET_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="rays pass above and below a sheet seen edge-on"

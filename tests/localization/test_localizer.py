@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.localization.flights import DRIFT, build_flight_world, displace_scout, fly_scouts
+from testbed.localization.flights import DRIFT, build_flight_world, displace_scout, fly_scouts
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.localization.localizer import Localizer
 from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M

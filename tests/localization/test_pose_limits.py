@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.localization.flights import DRIFT, displace_scout, fly_scouts
-from tests.localization.test_irregular_buildings import create_world
+from testbed.localization.flights import DRIFT, displace_scout, fly_scouts
+from testbed.localization.planned_flights import create_world
 
 
 @pytest.mark.xfail(

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from tests.exploration.swarm import create_world
+from testbed.exploration.worlds import create_world
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.viewer.archive import find_tablet_directory

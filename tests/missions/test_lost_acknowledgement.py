@@ -1,7 +1,7 @@
 """A delta is applied, its acknowledgement is lost, and its scout returns five minutes later."""
 
+from testbed.faults.mutations import check_age_before_duplicate
 from testbed.missions.flights import MessageTap, build_small_world, list_violations, simulate_fault
-from tests.faults.plants import check_age_before_duplicate
 from tilemesh.protocol.messages import Outcome, Status
 
 LOSS_START_S, DROPOUT_START_S, RETURN_S = 30, 45, 345

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.model.test_observation_times import BLANK, observe, write_store
-from tests.model.test_unlearning import CORNERS, MODEL, ROOM, create_box, measure_area
+from testbed.model.decks import BLANK, observe, write_store
+from testbed.model.rooms import CORNERS, MODEL, ROOM, create_box, measure_area
 from tilemesh.protocol.messages import Quality
 
 

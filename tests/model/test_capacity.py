@@ -3,16 +3,16 @@
 import numpy as np
 import pytest
 
-from tests.model.scenes import (
+from testbed.model.codecs import CODEC
+from testbed.model.decks import BLANK
+from testbed.model.rooms import MODEL, create_box
+from testbed.model.scenes import (
     GRID,
     collect_samples,
     create_floor,
     create_random_codes,
     render_frames,
 )
-from tests.model.test_codec import CODEC
-from tests.model.test_observation_times import BLANK
-from tests.model.test_unlearning import MODEL, create_box
 from tilemesh.model.codec.syntax import count_fixed_width_bytes
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Content
 from tilemesh.model.field import retraction

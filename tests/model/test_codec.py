@@ -5,7 +5,8 @@ import zlib
 import numpy as np
 import pytest
 
-from tests.model.scenes import (
+from testbed.model.codecs import CODEC
+from testbed.model.scenes import (
     GRID,
     apply_frames,
     create_floor,
@@ -40,7 +41,6 @@ from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
 
 MODEL = SceneModel()
-CODEC = Codec(load_weights().context_networks, ignore_operations)
 
 
 @pytest.fixture(scope="module")

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.model.scenes import GRID, render_frames
-from tests.model.test_observation_times import BLANK, write_store
-from tests.model.test_undated_view_evidence import GROUND, each_order
-from tests.model.test_unlearning import MODEL, create_box, create_sides, measure_area
+from testbed.model.decks import BLANK, write_store
+from testbed.model.rooms import MODEL, create_box, create_sides, measure_area
+from testbed.model.scenes import GRID, render_frames
+from testbed.model.view_merges import GROUND, each_order
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.protocol.messages import Quality
 

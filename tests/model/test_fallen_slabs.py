@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.model.scenes import GRID, create_floor, render_frames
-from tests.model.test_observation_times import BLANK, write_store
-from tests.model.test_unlearning import CORNERS, MODEL, create_box, measure_area
+from testbed.model.decks import BLANK, write_store
+from testbed.model.rooms import CORNERS, MODEL, create_box, measure_area
+from testbed.model.scenes import GRID, create_floor, render_frames
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.protocol.messages import Quality
 

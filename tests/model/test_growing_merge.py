@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.model.scenes import create_random_codes
+from testbed.model.scenes import create_random_codes
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.site_codes import DELTA_KIND
 from tilemesh.model.field.tile_state import TileState

@@ -6,10 +6,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.model.scenes import create_floor, render_frames
-from tests.model.test_late_reads import measure_deck_area, observe_from_circle
-from tests.model.test_observation_times import BLANK, fit_delta, write_store
-from tests.model.test_unlearning import MODEL, create_box
+from testbed.model.decks import BLANK, fit_delta, write_store
+from testbed.model.late_reads import measure_deck_area, observe_from_circle
+from testbed.model.rooms import MODEL, create_box
+from testbed.model.scenes import create_floor, render_frames
 from tilemesh.model import scene_model
 from tilemesh.model.field.cell_sets import create_cell_set
 from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_KEY, FIRST_LEVEL_SITE

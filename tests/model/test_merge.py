@@ -4,7 +4,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from tests.model.scenes import (
+from testbed.model.scenes import (
     apply_frames,
     collect_samples,
     create_floor,

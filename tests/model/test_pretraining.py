@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tests.model.scenes import apply_frames, create_floor, render_frames
+from testbed.model.scenes import apply_frames, create_floor, render_frames
 from tilemesh.model.codec.tile_codec import NO_REFERENCE
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface import decoder

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from tests.model.scenes import GRID, create_floor, render_frames
-from tests.model.test_late_reads import create_holed_deck
-from tests.model.test_observation_times import BLANK, fit_delta
-from tests.model.test_unlearning import MODEL, create_box
+from testbed.model.decks import BLANK, fit_delta
+from testbed.model.late_reads import create_holed_deck
+from testbed.model.rooms import MODEL, create_box
+from testbed.model.scenes import GRID, create_floor, render_frames
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.protocol.messages import Quality
 

@@ -4,7 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from tests.model.scenes import create_random_codes
+from testbed.model.scenes import create_random_codes
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.errors import MalformedDataError

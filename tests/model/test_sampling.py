@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.model.scenes import GRID, collect_samples, create_floor, create_wall, render_frames
+from testbed.model.scenes import GRID, collect_samples, create_floor, create_wall, render_frames
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, CELL_UNITS, SURFACE_BIAS
 from tilemesh.model.sampling.frame_sampling import fit_planes
 from tilemesh.model.sampling.sample_store import SampleStore

@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.model.scenes import (
+from testbed.model.scenes import (
     COLOR,
     GRID,
     apply_frames,

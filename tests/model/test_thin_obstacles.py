@@ -5,9 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.model.scenes import GRID, render_frames
-from tests.model.test_observation_times import BLANK, fit_delta, observe, write_store
-from tests.model.test_unlearning import (
+from testbed.model.decks import BLANK, fit_delta, observe, write_store
+from testbed.model.rooms import (
     CORNERS,
     MODEL,
     PERSON,
@@ -17,6 +16,7 @@ from tests.model.test_unlearning import (
     get_cells,
     measure_area,
 )
+from testbed.model.scenes import GRID, render_frames
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.tile_state import TileState

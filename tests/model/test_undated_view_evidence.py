@@ -3,9 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.model.scenes import create_floor
-from tests.model.test_late_reads import create_holed_deck
-from tests.model.test_observation_times import (
+from testbed.model.decks import (
     BLANK,
     DECK,
     HOLED_DECK,
@@ -13,11 +11,11 @@ from tests.model.test_observation_times import (
     observe,
     write_store,
 )
-from tests.model.test_unlearning import MODEL, create_box, measure_area
+from testbed.model.late_reads import create_holed_deck
+from testbed.model.rooms import MODEL, create_box, measure_area
+from testbed.model.scenes import create_floor
+from testbed.model.view_merges import GROUND, each_order
 from tilemesh.protocol.messages import Quality
-
-each_order = pytest.mark.parametrize("is_view_first", [True, False])
-GROUND = [create_floor(0.15)]
 
 
 def merge_view_and_backlog(viewed_scene, viewed_s, backlog_scene, backlog_s, is_view_first):

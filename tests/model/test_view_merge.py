@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.model.test_observation_times import (
+from testbed.model.decks import (
     BLANK,
     DECK,
     HOLED_DECK,
@@ -12,7 +12,7 @@ from tests.model.test_observation_times import (
     observe,
     write_store,
 )
-from tests.model.test_unlearning import CORNERS, MODEL, ROOM, create_box, get_cells, measure_area
+from testbed.model.rooms import CORNERS, MODEL, ROOM, create_box, get_cells, measure_area
 from tilemesh.protocol.messages import Quality
 
 each_quality = pytest.mark.parametrize("quality", [Quality.GEOMETRY, Quality.FULL])

@@ -5,27 +5,13 @@ import random
 import pytest
 
 from testbed.mesh.simulation import MeshTestbed, list_chain_positions
+from testbed.mesh.topologies import create_pair, list_payloads
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
 from tilemesh.network.scheduler import CLASS_WEIGHTS
 from tilemesh.protocol.hardware import TrafficClass
 
 HOST_INTERVAL_S = 0.02
-
-
-def create_pair(frame_bytes=250, **radio):
-    testbed = MeshTestbed(list_chain_positions(2), frame_bytes=frame_bytes, **radio)
-    testbed.send(1, 0, b"opens the link", TrafficClass.CONTROL)
-    testbed.run_for(3)
-    while not all(host.mesh.list_neighbours() for host in testbed.hosts.values()):
-        testbed.run_for(1)
-    testbed.run_for(1)
-    assert testbed.deliveries.pop(0)
-    return testbed
-
-
-def list_payloads(testbed, node_id):
-    return [payload for _, _, payload in testbed.deliveries[node_id]]
 
 
 @pytest.mark.parametrize("frame_bytes", [32, 127, 250, 1500])

@@ -5,8 +5,7 @@ import random
 import pytest
 
 from testbed.mesh.simulation import MeshTestbed
-from tests.network.test_delivery import create_pair, list_payloads
-from tests.network.test_routing import DIAMOND
+from testbed.mesh.topologies import DIAMOND, create_pair, list_payloads
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
 from tilemesh.protocol.radio import EVERY_NODE, SendOutcome, SendReport, TrafficClass

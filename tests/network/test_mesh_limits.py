@@ -5,17 +5,9 @@ import math
 import pytest
 
 from testbed.mesh.simulation import MeshTestbed, list_chain_positions
-from tests.network.test_delivery import create_pair, list_payloads
+from testbed.mesh.topologies import create_pair, list_payloads, record_broadcasts
 from tilemesh.network.mesh import Mesh
-from tilemesh.protocol.radio import EVERY_NODE, SendOutcome, SendReport, TrafficClass
-
-
-def record_broadcasts(testbed, node_id):
-    frames = []
-    testbed.on_transmission = lambda sender, send: (
-        (sender, send.recipient) == (node_id, EVERY_NODE) and frames.append(send.frame)
-    )
-    return frames
+from tilemesh.protocol.radio import SendOutcome, SendReport, TrafficClass
 
 
 def test_forged_acknowledgement_drops_no_message():

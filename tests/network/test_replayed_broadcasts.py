@@ -3,8 +3,7 @@
 import pytest
 
 from testbed.mesh.simulation import MeshTestbed, list_chain_positions
-from tests.network.test_delivery import list_payloads
-from tests.network.test_mesh_limits import record_broadcasts
+from testbed.mesh.topologies import list_payloads, record_broadcasts
 from tilemesh.protocol.radio import TrafficClass
 
 

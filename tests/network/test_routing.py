@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+import sys
 
 import networkx
 import pytest
@@ -12,12 +13,11 @@ from testbed.mesh.simulation import (
     list_building_positions,
     list_chain_positions,
 )
+from testbed.mesh.topologies import DIAMOND
 from tilemesh.network.discovery import beacons
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import Packet
 from tilemesh.protocol.hardware import TrafficClass
-
-DIAMOND = [(0.0, 0.0, 0.0), (30.0, 10.0, 0.0), (30.0, -10.0, 0.0), (60.0, 0.0, 0.0)]
 
 
 def start_stream(testbed, source, destination, interval_s=0.25):
@@ -360,3 +360,39 @@ def test_a_relay_with_many_queued_packets_survives_the_loss_of_its_routes():
     testbed.run_for(10)
     assert mesh.get_status()["drops"]["no_route"] >= 600
     assert mesh.estimate_relay_delay_s() == 0
+
+
+COLD_START_RADIOS = [{"seed": n, "shared_channel": True, "channels": 16} for n in range(1, 41)]
+xfail_without_routes = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a node accepts messages before it has a route"
+)
+
+
+@pytest.fixture
+def skip_route_discovery(monkeypatch):
+    """Starts the tests above without their wait for the first routes."""
+    monkeypatch.setattr(
+        sys.modules[__name__], "warm_up", lambda testbed, wait_s, _: testbed.run_for(wait_s)
+    )
+
+
+@xfail_without_routes
+@pytest.mark.usefixtures("skip_route_discovery")
+def test_loss_alone_fails_no_link_from_the_start():
+    for radio in COLD_START_RADIOS:
+        test_loss_alone_fails_no_link({"loss": 0.5}, 0, radio)
+
+
+@xfail_without_routes
+@pytest.mark.usefixtures("skip_route_discovery")
+def test_moving_scout_gets_replies_from_the_start():
+    for radio in COLD_START_RADIOS:
+        test_a_moving_scout_gets_replies_across_handovers(0, radio)
+
+
+@xfail_without_routes
+@pytest.mark.usefixtures("skip_route_discovery")
+def test_messages_are_rerouted_three_seconds_after_the_start():
+    check = test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds
+    for radio, fault in itertools.product(COLD_START_RADIOS, ("crash", "unheard", "deaf")):
+        check(fault, 3, radio)

@@ -3,6 +3,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 
+from testbed.nodes.probes import TEXTURED
 from tilemesh.evaluation.audit.replay import TileReplay
 from tilemesh.model.appearance.hash_table import read_table
 from tilemesh.nodes.appearance_permit import AppearancePermit, PermitIssuer
@@ -10,8 +11,6 @@ from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.messages import OutcomeQuery, Quality, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
-
-TEXTURED = ("building.textures=true", "sensor.width=48", "sensor.height=36")
 
 
 def is_appearance_delta(message):

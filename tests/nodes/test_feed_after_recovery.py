@@ -2,8 +2,7 @@
 
 import pytest
 
-from tests.nodes.test_recovery import SWARM, approve_stalls, find_busiest_shard
-from tests.nodes.test_restoration_after_recovery import require_precondition
+from testbed.nodes.recoveries import SWARM, approve_stalls, find_busiest_shard, require_precondition
 from tilemesh.nodes.feed_messages import StoredVersion
 from tilemesh.nodes.replica.feed_schedule import Subscription
 from tilemesh.protocol.messages import Quality

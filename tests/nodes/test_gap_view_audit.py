@@ -2,8 +2,7 @@
 
 from msgspec.structs import replace
 
-from tests.nodes.test_recovery import SWARM, approve_stalls, find_busiest_shard
-from tests.nodes.test_restoration_after_recovery import list_holders
+from testbed.nodes.recoveries import SWARM, approve_stalls, find_busiest_shard, list_holders
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.protocol.messages import RestoredView
 from tilemesh.protocol.mission import TABLET_ID

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from tests.exploration.swarm import create_plan
-from tests.nodes.test_map_gaps import list_rounds
+from testbed.exploration.worlds import create_plan
+from testbed.nodes.probes import list_rounds
 from tilemesh.nodes.navigation.map_gaps import MapGaps
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
 

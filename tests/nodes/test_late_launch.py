@@ -1,7 +1,7 @@
 """Scouts whose software starts late, while they are still at the entrance."""
 
-from tests.localization.flights import FULL_SENSOR
-from tests.nodes.test_pose_reports import get_pose_status
+from testbed.localization.flights import FULL_SENSOR
+from testbed.nodes.poses import get_pose_status
 from tilemesh.localization import relocalization
 
 

@@ -5,7 +5,7 @@ import math
 import numpy as np
 import pytest
 
-from tests.localization.flights import FULL_SENSOR
+from testbed.localization.flights import FULL_SENSOR
 from tilemesh.evaluation.scoring.true_surface import TrueSurface
 from tilemesh.protocol.messages import Quality
 

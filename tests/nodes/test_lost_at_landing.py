@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.localization.flights import FULL_SENSOR, displace_scout
-from tests.nodes.swarm import build_small_world
+from testbed.localization.flights import FULL_SENSOR, displace_scout
+from testbed.nodes.swarm import build_small_world
 from tilemesh import api
 from tilemesh.evaluation.reports.summary import summarize_report
 from tilemesh.runtime.simulator.simulator import simulate

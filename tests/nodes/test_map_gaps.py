@@ -2,19 +2,10 @@
 
 import numpy as np
 
-from tests.exploration.swarm import create_plan
+from testbed.exploration.worlds import create_plan
+from testbed.nodes.probes import list_rounds
 from tilemesh.nodes.navigation.map_gaps import MapGaps
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
-
-
-def list_rounds(missing_tiles, sealed_tiles=()):
-    gaps = MapGaps(create_plan((8, 8, 2)))
-    for tile in set(range(128)) - set(missing_tiles):
-        cells = np.full(TILE_CELLS, CELL_OCCUPIED, np.uint8)
-        rim = int(tile in sealed_tiles)
-        cells[rim : 8 - rim, rim : 8 - rim, 1:-1] = CELL_FREE
-        gaps.record_cells(tile, cells)
-    return [tiles for now in range(600) if (tiles := gaps.pop_due_tiles(now))]
 
 
 def test_missing_area_is_requested_at_most_twice():

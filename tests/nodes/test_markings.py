@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.nodes.test_appearance import TEXTURED
+from testbed.nodes.probes import TEXTURED
 from tilemesh.model.appearance import training
 from tilemesh.model.appearance.blocks import CONFIDENCE_WEIGHTS
 from tilemesh.model.appearance.layout import LUMA_ROOT

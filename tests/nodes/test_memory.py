@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import msgspec
 import pytest
 
-from tests.nodes.swarm import build_small_world
+from testbed.nodes.swarm import build_small_world
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels

@@ -2,12 +2,11 @@
 
 import re
 from contextlib import suppress
-from pathlib import Path
 
 import pytest
 
-from tests.cli.commands import run_command
-from tests.nodes.swarm import build_small_world
+from testbed.cli.commands import run_command
+from testbed.nodes.swarm import SMALL_SCENARIO_PATH, build_small_world
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.inspection.memory import check_memory
 
@@ -47,7 +46,7 @@ def test_refusal_names_a_memory_limit_that_suffices(start_swarm, overrides, key)
 @pytest.mark.parametrize("command", ["inspect", "simulate"])
 def test_commands_refuse_too_little_memory_for_exploring(tmp_path, command):
     exit_code, output = run_command(
-        *(command, Path(__file__).with_name("small.toml"), "--output", tmp_path / "output.png"),
+        *(command, SMALL_SCENARIO_PATH, "--output", tmp_path / "output.png"),
         *("--set", EXPLORE, "--set", "swarm.memory_bytes=1000000"),
     )
     assert exit_code == 2

@@ -5,16 +5,13 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.localization.flights import FULL_SENSOR, displace_scout, fly_scouts
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.nodes.test_pose_reports import get_pose_status, list_write_times
+from testbed.localization.flights import FULL_SENSOR, displace_scout, fly_scouts
+from testbed.nodes.poses import get_pose_status, list_write_times
 from tilemesh.api import load_scenario
 from tilemesh.localization.localizer import Localizer
 from tilemesh.nodes.feed_messages import PoseReport, PoseState
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.world.world import build_world
-
-# ruff: noqa: F811
 
 UNVERIFIABLE_POSE = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="neither the tablet nor the map can verify the pose"

@@ -5,18 +5,10 @@ import math
 import numpy as np
 import pytest
 
-from tests.localization.flights import FULL_SENSOR, displace_scout
+from testbed.localization.flights import FULL_SENSOR, displace_scout
+from testbed.nodes.poses import get_pose_status, list_write_times
 from tilemesh.nodes.feed_messages import PoseAck, PoseReport, PoseState
 from tilemesh.protocol.mission import TABLET_ID
-
-
-def get_pose_status(swarm, node_id):
-    return swarm.get_node(node_id).get_status()["pose"]
-
-
-def list_write_times(swarm, node_id):
-    name, records = swarm.plan.get_node_name(node_id), swarm.read_history("submit")
-    return [r["t"] for r in records if r["node"] == name and r["sample_count"]]
 
 
 def test_lost_scout_writes_nothing_until_it_has_found_itself(start_swarm):

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from tests.exploration.swarm import create_plan
+from testbed.exploration.worlds import create_plan
 from tilemesh.nodes.priority_region import RegionDispatcher, ScoutState, TaskState, TaskStatus
 from tilemesh.protocol.mission import NavigationSpec
 

@@ -2,48 +2,20 @@
 
 from collections import Counter
 
-import numpy as np
 import pytest
 
-from tests.evaluation.test_audit import assert_violation, edit_history, is_ack
-from tests.nodes.test_stalls import read_stalls
+from testbed.evaluation.histories import assert_violation, edit_history, is_ack
+from testbed.nodes.recoveries import (
+    SWARM,
+    approve_stalls,
+    find_busiest_shard,
+    measure_tablet_tiles,
+    read_stalls,
+)
 from tilemesh.evaluation.audit.run_audit import audit_run
-from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.messages import RestoredDelta, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.wire import RestoreRequest
-
-SWARM = ("swarm.replicas=5", "swarm.drones=9", "merge.send_redundant=true")
-
-
-def approve_stalls(swarm):
-    stalls = read_stalls(swarm)
-    swarm.get_node(TABLET_ID).approve_recoveries([stall.recovery_id for stall in stalls])
-    return stalls
-
-
-def find_busiest_shard(swarm):
-    """Return the shard with the longest log, and its members."""
-    statuses = (swarm.get_node(n).get_status()["shards"] for n in swarm.replica_ids)
-    items = (item for shards in statuses for item in shards.items())
-    shard, status = max(items, key=lambda item: item[1]["applied_index"])
-    return shard, status["members"]
-
-
-def measure_tablet_tiles(swarm):
-    """Return the known cells, the surface and the textured blocks of each tile."""
-    rows = {row.tile: row for row in swarm.read_tablet_views()}
-    views = {tile: swarm.model.decode_view(row.data, row.quality) for tile, row in rows.items()}
-    return {
-        tile: np.array(
-            [
-                np.count_nonzero(view.cells != CELL_UNKNOWN),
-                view.evidence,
-                np.count_nonzero(view.appearance.copy_blocks()["weights"][:, 0]),
-            ]
-        )
-        for tile, view in views.items()
-    }
 
 
 def test_recovery_that_loses_deltas_keeps_the_map_and_takes_writes(start_swarm):

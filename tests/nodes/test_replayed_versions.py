@@ -5,8 +5,7 @@ from contextlib import closing
 
 import pytest
 
-from tests.nodes.test_recovery import SWARM, find_busiest_shard
-from tests.nodes.test_restoration_after_recovery import require_precondition
+from testbed.nodes.recoveries import SWARM, find_busiest_shard, require_precondition
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.raft.epochs import get_term_epoch

@@ -4,8 +4,8 @@ import math
 
 import pytest
 
-from tests.localization.flights import FULL_SENSOR, displace_scout
-from tests.nodes.test_pose_reports import get_pose_status, list_write_times
+from testbed.localization.flights import FULL_SENSOR, displace_scout
+from testbed.nodes.poses import get_pose_status, list_write_times
 from tilemesh.localization import relocalization
 from tilemesh.nodes.feed_messages import PoseAck, PoseReport
 

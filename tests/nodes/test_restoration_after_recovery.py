@@ -1,13 +1,15 @@
 """What a recovered shard merges from the tablet's views and from replicas that return."""
 
 import numpy as np
-import pytest
 
-from tests.nodes.test_recovery import (
+from testbed.nodes.recoveries import (
     SWARM,
     approve_stalls,
     find_busiest_shard,
+    list_holders,
     measure_tablet_tiles,
+    recover_without,
+    require_precondition,
 )
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.protocol.geometry import CELL_OCCUPIED
@@ -15,26 +17,6 @@ from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.wire import RestoreReply, RestoreRequest
-
-
-def require_precondition(is_met, description):
-    """Unlike `assert`, this is not taken for the expected failure."""
-    if not is_met:
-        pytest.fail(f"precondition not met: {description}")
-
-
-def list_holders(swarm, shard):
-    node_ids = sorted(swarm.simulator.hosts.keys() & swarm.replica_ids)
-    copies = {n: swarm.get_node(n)._service._shards.get(shard) for n in node_ids}
-    return [n for n, copy in copies.items() if copy and copy.log.last_index > 3]
-
-
-def recover_without(swarm, node_ids):
-    for node_id in node_ids:
-        swarm.simulator.kill_node(node_id)
-    swarm.run_for(55)
-    stalls = approve_stalls(swarm)
-    require_precondition(any(s.lost_entry_count for s in stalls), "a recovery drops entries")
 
 
 def read_tablet_cells(swarm, tiles):

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.localization.flights import FULL_SENSOR
+from testbed.localization.flights import FULL_SENSOR
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2
 from tilemesh.protocol.messages import Quality
 

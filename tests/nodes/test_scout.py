@@ -2,6 +2,7 @@ from collections import Counter
 
 import pytest
 
+from testbed.nodes.probes import count_samples
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.protocol.messages import (
@@ -16,18 +17,6 @@ from tilemesh.protocol.messages import (
 
 DROPOUT = 'faults=[{at_s=20, kind="out_of_range", target="scouts", count=2, duration_s=30}]'
 HOT_TILES = ("merge.send_redundant=true", "merge.max_base_age=2", "swarm.hotspot_drones=4")
-
-
-def count_samples(swarm):
-    """Return the scouts' sample counts, after checking that each scout's add up."""
-    total = Counter()
-    for scout_id in swarm.scout_ids:
-        counts = swarm.get_node(scout_id).get_status()["samples"]
-        assert min(counts.values()) >= 0
-        states = ("applied", "redundant", "buffered", "shed")
-        assert counts["observed"] == sum(counts[state] for state in states)
-        total.update(counts)
-    return total
 
 
 @pytest.mark.parametrize(

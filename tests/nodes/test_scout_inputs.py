@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.nodes.test_scout import count_samples
+from testbed.nodes.probes import count_samples
 
 SPECIAL_DEPTHS_M = (0, -1, np.nan, np.inf, -np.inf, 1e30, 1e-30)
 

@@ -2,7 +2,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.replication.fakes import create_plan
+from testbed.replication.fakes import create_plan
 from tilemesh.network.mesh import Relay
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.messages import Redirect

@@ -1,10 +1,6 @@
-from tilemesh.nodes.tablet.store import TabletStore
+from testbed.nodes.recoveries import read_stalls
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.wire import ForceRecovery
-
-
-def read_stalls(swarm):
-    return TabletStore(swarm.simulator.hosts[TABLET_ID]._disk.database).read_status().stalls
 
 
 def test_approved_recovery_resumes_writes_and_cannot_be_replayed(start_swarm):

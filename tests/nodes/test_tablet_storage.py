@@ -8,8 +8,8 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from tests.disk_calls import PROTOTYPES, fail_calls
-from tests.replication.fakes import create_plan, flip_bit
+from testbed.disk_calls import PROTOTYPES, fail_calls
+from testbed.replication.fakes import create_plan, flip_bit
 from tilemesh.nodes.factory import initialize_node_disk
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import create_map_layout

@@ -1,6 +1,6 @@
 import numpy as np
 
-from tests.model.scenes import create_random_codes
+from testbed.model.scenes import create_random_codes
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.view_cache import ViewCache

@@ -1,7 +1,7 @@
 import pytest
 
-from tests.replication.clients import Client
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client
+from testbed.replication.cluster import start_cluster
 
 
 @pytest.fixture

@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.replication.clients import Client
-from tests.replication.cluster import start_cluster
-from tests.replication.test_log_parity import DAMAGES, damage_entry
-from tests.replication.test_withdrawal import heal_partition
+from testbed.replication.clients import Client
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import DAMAGES, damage_entry
+from testbed.replication.recoveries import heal_partition
 from tilemesh.replication.storage import archives, scrubber, store
 
 

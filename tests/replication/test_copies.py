@@ -2,25 +2,12 @@
 
 import pytest
 
-from tests.replication.clients import Client, Writer, create_submit
-from tests.replication.cluster import Cluster, start_cluster
-from tests.replication.fakes import create_plan
-from tilemesh.protocol.messages import Outcome, Status
+from testbed.replication.clients import Client, Writer, create_submit
+from testbed.replication.cluster import Cluster, start_cluster
+from testbed.replication.fakes import create_plan
+from testbed.replication.writers import record_holders
+from tilemesh.protocol.messages import Status
 from tilemesh.replication.raft.messages import Append
-
-
-def record_holders(cluster):
-    """Return a list that gets the replicas which hold each delta as it is acknowledged."""
-    holders, filter_message = [], cluster.filter_message
-
-    def observe_message(source, destination, message):
-        if isinstance(message, Outcome) and message.status == Status.APPLIED:
-            replicas = cluster.replicas
-            holders.append({n for n in replicas if cluster._has_delta(n, 0, message.delta_id)})
-        return filter_message(source, destination, message)
-
-    cluster.filter_message = observe_message
-    return holders
 
 
 @pytest.mark.parametrize("duration_s", [3, 6, 15, 60])

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.replication.clients import Writer, create_submit
-from tests.replication.cluster import start_cluster
-from tests.replication.test_copies import record_holders
+from testbed.replication.clients import Writer, create_submit
+from testbed.replication.cluster import start_cluster
+from testbed.replication.writers import record_holders
 from tilemesh.replication.raft.messages import AppendReply
 
 

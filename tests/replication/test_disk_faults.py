@@ -1,55 +1,30 @@
 import itertools
 import sqlite3
 from contextlib import closing
-from unittest import mock
 
 import pytest
 
-from tests.replication.clients import Client, Writer, create_read, create_submit
-from tests.replication.cluster import Cluster, start_cluster
-from tests.replication.fakes import FakeDisk, FakeState, create_plan, flip_bit
+from testbed.replication.clients import Client, Writer, create_read, create_submit
+from testbed.replication.cluster import Cluster, start_cluster
+from testbed.replication.damage import (
+    TABLE_DAMAGES,
+    SmallFileDisk,
+    assert_all_replicas_are_intact,
+    damage_table,
+)
+from testbed.replication.fakes import FakeDisk, create_plan, flip_bit
 from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.protocol.messages import Outcome, ReadReply, Status
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
-from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 HEADER_OFFSETS = (0, *range(16, 72), 95, 99)
 """Every field of SQLite's header; for the magic string and the last two fields, one byte."""
-DAMAGES = {
-    "changed": "UPDATE {0} SET record = x'00' || record WHERE rowid = (SELECT min(rowid) FROM {0})",
-    "missing": "DELETE FROM {0} WHERE rowid = (SELECT max(rowid) FROM {0})",
-}
 
 
-class FileDisk(SqliteDisk):
-    drop_unsynced = FakeDisk.drop_unsynced
-
-    def __init__(self, path):
-        super().__init__(path, 2**20, use_fsync=False)
-
-
-def damage_table(disk, table, damage="changed"):
-    if table == "log":  # Otherwise the replica rebuilds the entry by itself.
-        disk.database.execute("DELETE FROM log_parity")
-    disk.database.execute(DAMAGES[damage].format(table))
-    disk.sync()
-
-
-def assert_all_replicas_are_intact(cluster, version):
-    cluster.run_for(8)
-    cluster.run_until(cluster.is_healthy, 20)
-    databases = [replica.disk.database for replica in cluster.replicas.values()]
-    for database in databases:
-        assert len(list(store.read_log(database, 0))) == version
-        with mock.patch.object(store, "TileState", FakeState):
-            (tile,) = store.read_tiles(database)
-        assert tile.data == cluster.merges[0, version].state.to_bytes()
-
-
-@pytest.mark.parametrize("damage", DAMAGES)
+@pytest.mark.parametrize("damage", TABLE_DAMAGES)
 @pytest.mark.parametrize("table", ["shards", "log", "outcomes", "tiles"])
 def test_damaged_record_is_repaired_at_start(cluster, client, table, damage):
     client.write_versions(3)
@@ -101,7 +76,7 @@ def test_database_with_a_damaged_page_is_kept_and_refilled(cluster, client, tmp_
     image[4096:] = b"\xff" * (len(image) - 4096)
     (tmp_path / "node.sqlite").write_bytes(image)
     cluster.crash_replica(follower)
-    cluster.replicas[follower].disk = FileDisk(tmp_path / "node.sqlite")
+    cluster.replicas[follower].disk = SmallFileDisk(tmp_path / "node.sqlite")
     cluster.start_all()
     assert_all_replicas_are_intact(cluster, 3)
     assert cluster.get_status(follower)["quarantines"] == 1
@@ -151,9 +126,9 @@ def test_replica_heals_any_flipped_bit_of_the_header(cluster, client, tmp_path, 
         replica = cluster.replicas[follower]
         cluster.crash_replica(follower)
         path.write_bytes(cluster.replicas[cluster.find_leader()].disk.create_image())
-        FileDisk(path).close()
+        SmallFileDisk(path).close()
         flip_bit(path, offset, bit)
-        replica.disk = FileDisk(path)
+        replica.disk = SmallFileDisk(path)
         cluster.start_all().run_until(cluster.is_healthy, 20)
         client.write_delta(bit + 1, base_version=bit + 1)
         assert_all_replicas_are_intact(cluster, bit + 2)
@@ -162,7 +137,7 @@ def test_replica_heals_any_flipped_bit_of_the_header(cluster, client, tmp_path, 
 def test_files_of_an_unknown_format_are_all_kept_and_use_flash(cluster, client, tmp_path):
     client.write_versions(3)
     follower = cluster.list_followers()[0]
-    disk = FileDisk(tmp_path / "node.sqlite")
+    disk = SmallFileDisk(tmp_path / "node.sqlite")
     for version in (0, 7, 0):
         cluster.crash_replica(follower)
         cluster.replicas[follower].disk = disk

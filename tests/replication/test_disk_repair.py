@@ -6,37 +6,20 @@ from contextlib import closing
 
 import pytest
 
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import start_cluster
-from tests.replication.fakes import FakeDisk, flip_bit
-from tilemesh.replication.storage import store
-from tilemesh.runtime.disk import SqliteDisk
+from testbed.replication.clients import Client
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import (
+    count_deltas,
+    find_page_offset,
+    restart_from_file,
+    restart_with_damaged_page,
+    write_long_log,
+)
+from testbed.replication.fakes import flip_bit
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.node_files import claim_node_files
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
-
-PAGE_BYTES = 4096
-
-
-class FileDisk(SqliteDisk):
-    drop_unsynced = FakeDisk.drop_unsynced
-
-
-def restart_from_file(cluster, node_id, path, image, flash_bytes=None):
-    path.write_bytes(image)
-    cluster.replace_disk(node_id)
-    cluster.replicas[node_id].disk = FileDisk(path, flash_bytes, use_fsync=False)
-    cluster.start_all()
-
-
-def find_page_offset(database, name):
-    query = "SELECT rootpage FROM sqlite_schema WHERE name = ?"
-    return PAGE_BYTES * (database.execute(query, (name,)).fetchone()[0] - 1)
-
-
-def count_deltas(database):
-    return len(list(store.read_log(database, 0))) if store.is_initialized(database) else 0
 
 
 def start_follower_on_file(path):
@@ -66,22 +49,6 @@ def test_damaged_owner_page_is_detected_in_flight(tmp_path):
     flip_bit(tmp_path / "node.sqlite", find_page_offset(database, "owner"), 0)
     cluster.run_for(70)
     assert cluster.sum_counter("disk_errors") > 0
-
-
-def write_long_log():
-    cluster = start_cluster(max_base_age=16)
-    Writer(cluster, padding_bytes=1000)
-    cluster.run_until(lambda: len(cluster.merges) > 200, 400)
-    cluster.filter_message = lambda source, destination, message: source in cluster.replicas
-    cluster.run_for(5)
-    return cluster, cluster.list_followers()[0]
-
-
-def restart_with_damaged_page(cluster, node_id, path, name, used_share):
-    disk = cluster.replicas[node_id].disk
-    image = bytearray(disk.create_image())
-    image[find_page_offset(disk.database, name)] = 0
-    restart_from_file(cluster, node_id, path, image, int(len(image) / used_share))
 
 
 @pytest.mark.parametrize(

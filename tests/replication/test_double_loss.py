@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from tests.replication.clients import Client, Writer, create_read, create_submit
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client, Writer, create_read, create_submit
+from testbed.replication.cluster import start_cluster
 from tilemesh.protocol.messages import Outcome, Redirect, Status
 
 MEMBER_PAIRS = list(itertools.permutations((1, 2, 3), 2))

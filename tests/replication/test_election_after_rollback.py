@@ -1,7 +1,7 @@
 import pytest
 
-from tests.replication.clients import Client, create_read
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client, create_read
+from testbed.replication.cluster import start_cluster
 from tilemesh.replication.raft.messages import Append
 
 

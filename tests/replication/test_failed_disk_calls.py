@@ -7,11 +7,11 @@ from contextlib import closing
 
 import pytest
 
-from tests.disk_calls import PROTOTYPES, fail_calls
-from tests.replication.clients import Client
-from tests.replication.cluster import start_cluster
-from tests.replication.fakes import flip_bit
-from tests.replication.test_disk_faults import FileDisk, assert_all_replicas_are_intact
+from testbed.disk_calls import PROTOTYPES, fail_calls
+from testbed.replication.clients import Client
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import SmallFileDisk, assert_all_replicas_are_intact
+from testbed.replication.fakes import flip_bit
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import Failure, diagnose_failure
 from tilemesh.runtime.disk import connect_read_only
@@ -26,7 +26,7 @@ def paths(cluster, client, tmp_path):
     for node_id, path in paths.items():
         cluster.crash_replica(node_id)
         path.write_bytes(cluster.replicas[node_id].disk.create_image())
-        cluster.replicas[node_id].disk = FileDisk(path)
+        cluster.replicas[node_id].disk = SmallFileDisk(path)
     cluster.start_all().run_until(cluster.is_healthy, 30)
     return paths
 
@@ -35,7 +35,7 @@ def restart_from_files(cluster, paths):
     for node_id, path in paths.items():
         cluster.crash_replica(node_id)
         cluster.replicas[node_id].disk.close()
-        cluster.replicas[node_id].disk = FileDisk(path)
+        cluster.replicas[node_id].disk = SmallFileDisk(path)
     cluster.start_all()
 
 
@@ -101,7 +101,7 @@ def test_log_outlasts_a_damaged_page_without_any_peer(cluster, paths, name, capl
     image = bytearray(paths[1].read_bytes())
     image[4096 * (root_pages[name] - 1)] ^= 0x20
     paths[1].write_bytes(image)
-    cluster.replicas[1].disk = disk = FileDisk(paths[1])
+    cluster.replicas[1].disk = disk = SmallFileDisk(paths[1])
     cluster.start_replica(1)
     assert "1.sqlite is damaged. It is kept as" in caplog.text
     assert len(list(store.read_log(disk.database, 0))) == 3
@@ -116,7 +116,7 @@ def test_replica_starts_with_any_damaged_byte_of_its_schema(cluster, tmp_path, b
     for offset in range(int.from_bytes(image[105:107]), 4096):  # The cells of the first page.
         path.write_bytes(image)
         flip_bit(path, offset, bit)
-        with closing(FileDisk(path)) as replica.disk:
+        with closing(SmallFileDisk(path)) as replica.disk:
             cluster.start_replica(1)
         assert cluster.get_status(1)["shards"], offset
         for file_path in tmp_path.iterdir():

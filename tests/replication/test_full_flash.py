@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import start_cluster
 
 
 @pytest.mark.parametrize("has_spare", [False, True])

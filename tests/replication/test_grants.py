@@ -1,7 +1,7 @@
 import pytest
 
-from tests.replication.clients import Client, Writer, create_read, create_submit
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client, Writer, create_read, create_submit
+from testbed.replication.cluster import start_cluster
 from tilemesh.protocol.messages import ReadReply, Release, Status, Unavailable
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.test_hosts import create_cluster, create_hosted_plan
+from testbed.replication.clients import Writer
+from testbed.replication.hosts import create_cluster, create_hosted_plan
 
 
 @pytest.mark.parametrize("replica_count", [5, 7, 10])

@@ -1,45 +1,16 @@
 """Where replicas share computers, the loss of one takes neither a delta nor a quorum."""
 
-import itertools
-
 import pytest
 from msgspec.structs import replace
 
-from tests.replication import search
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import Cluster
-from tests.replication.fakes import create_plan
-from tilemesh.protocol.messages import Outcome, Status
+from testbed.replication import search
+from testbed.replication.clients import Client, Writer
+from testbed.replication.cluster import Cluster
+from testbed.replication.fakes import create_plan
+from testbed.replication.hosts import check_hosts, create_cluster, create_hosted_plan, list_nodes
+from tilemesh.protocol.messages import Status
 from tilemesh.replication.wire import decode_message
 from tilemesh.runtime.deployment.host_assignment import assign_hosts, list_host_warnings
-
-
-def create_hosted_plan(replica_count, host_count, tile_count=1):
-    plan = create_plan(replica_count, tile_count)
-    return replace(plan, node_hosts=tuple(assign_hosts(plan, host_count)))
-
-
-def check_hosts(cluster, message):
-    if isinstance(message, Outcome) and message.status == Status.APPLIED:
-        copies = itertools.product(cluster.replicas, range(len(cluster.placement.members)))
-        holders = (n for n, shard in copies if cluster._has_delta(n, shard, message.delta_id))
-        lost = (
-            key[2] for key, ids in cluster._copies._lost_copies.items() if message.delta_id in ids
-        )
-        assert len(set(map(cluster.plan.get_host, (*holders, *lost)))) > 1, (
-            "acknowledged on one host"
-        )
-    return True
-
-
-def create_cluster(plan):
-    cluster = Cluster(plan)
-    cluster.filter_message = lambda source, destination, message: check_hosts(cluster, message)
-    return cluster
-
-
-def list_nodes(cluster, host):
-    return [node_id for node_id in cluster.nodes if cluster.plan.get_host(node_id) == host]
 
 
 def move_host_to_tile(cluster, host):

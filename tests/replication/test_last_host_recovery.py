@@ -2,10 +2,10 @@
 
 import pytest
 
-from tests.replication.clients import Client
-from tests.replication.cluster import Cluster
-from tests.replication.test_hosts import create_hosted_plan, list_nodes
-from tests.replication.test_override import override_shard
+from testbed.replication.clients import Client
+from testbed.replication.cluster import Cluster
+from testbed.replication.hosts import create_hosted_plan, list_nodes
+from testbed.replication.recoveries import override_shard
 from tilemesh.protocol.messages import Status
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.sharding.override import diagnose_shard

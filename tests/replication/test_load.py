@@ -1,7 +1,7 @@
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import start_cluster
 from tilemesh.protocol.messages import Status
 
 

@@ -5,19 +5,12 @@ import random
 
 import pytest
 
-from tests.replication.clients import Client, Writer, create_submit
-from tests.replication.cluster import start_cluster
-from tests.replication.test_disk_faults import assert_all_replicas_are_intact, damage_table
+from testbed.replication.clients import Client, Writer, create_submit
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import assert_all_replicas_are_intact, damage_table
+from testbed.replication.log_gaps import damage_entries, recover_lone_log
 from tilemesh.protocol.messages import RestoredDelta, RestoredView
 from tilemesh.replication.storage import store
-
-
-def damage_entries(replica, *indices, statement="UPDATE log SET record = x'00' || record"):
-    """The parity is lost too, so that the replica cannot rebuild the entries by itself."""
-    for index in indices:
-        replica.disk.database.execute("DELETE FROM log_parity")
-        replica.disk.database.execute(f"{statement} WHERE shard = 0 AND log_index = ?", (index,))
-    replica.disk.sync()
 
 
 def count_entries(replica, condition="shard = 0"):
@@ -138,20 +131,6 @@ def test_no_delta_is_lost_to_overlapping_damage_and_restarts_under_load(seed):
     for node_id in (cluster.find_leader(), *cluster.list_followers()):
         deltas = store.read_log(cluster.replicas[node_id].disk.database, 0)
         assert len({delta.submit.delta_id for delta in deltas}) > delta_count
-
-
-def recover_lone_log(cluster, *damaged_indices):
-    """Return the new log. The other replicas return empty, since one alone commits nothing."""
-    for node_id in (2, 3):
-        cluster.replace_disk(node_id)
-    cluster.crash_replica(1)
-    damage_entries(cluster.replicas[1], *damaged_indices)
-    cluster.allows_divergence = True
-    cluster._commits.clear()
-    cluster.start_all().get_group(1).force_leadership(cluster.now)
-    cluster.run_for(30)
-    assert cluster.is_healthy()
-    return [delta.submit for delta in store.read_log(cluster.replicas[2].disk.database, 0)]
 
 
 def test_recovery_of_a_lone_log_keeps_the_deltas_after_its_gap():

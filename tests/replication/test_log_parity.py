@@ -5,25 +5,20 @@ import sqlite3
 
 import pytest
 
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import start_cluster
-from tests.replication.test_disk_faults import assert_all_replicas_are_intact, damage_table
-from tests.replication.test_disk_repair import PAGE_BYTES, restart_from_file
-from tests.replication.test_log_gaps import recover_lone_log
+from testbed.replication.clients import Client, Writer
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import (
+    DAMAGES,
+    PAGE_BYTES,
+    assert_all_replicas_are_intact,
+    damage_entry,
+    damage_table,
+    restart_from_file,
+)
+from testbed.replication.log_gaps import recover_lone_log
 from tilemesh.replication.sharding.override import diagnose_shard
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.parity import ParityTable
-
-DAMAGES = {
-    "record": "UPDATE log SET record = x'00' || record",
-    "key": "UPDATE log SET log_index = log_index + 4096",
-    "row": "DELETE FROM log",
-}
-
-
-def damage_entry(disk, index, damage="record"):
-    disk.database.execute(f"{DAMAGES[damage]} WHERE shard = 0 AND log_index = ?", (index,))
-    disk.sync()
 
 
 def write_hot_tile(max_base_age=16):

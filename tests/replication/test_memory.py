@@ -1,9 +1,9 @@
 import gc
 import tracemalloc
 
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import start_cluster
-from tests.replication.fakes import FakeState, FakeView
+from testbed.replication.clients import Client, Writer
+from testbed.replication.cluster import start_cluster
+from testbed.replication.fakes import FakeState, FakeView
 from tilemesh.protocol.messages import Quality, ReadRequest, Release, ViewId
 from tilemesh.replication import service
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.replication.clients import Client, create_read, create_submit
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client, create_read, create_submit
+from testbed.replication.cluster import start_cluster
 from tilemesh.replication.raft.leader import WITNESS_NOTICE_INTERVAL_S
 from tilemesh.replication.storage.store import mark_state_lost
 

@@ -8,12 +8,11 @@ import msgspec
 import pytest
 from typer.testing import CliRunner
 
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import start_cluster
-from tests.replication.test_disk_faults import damage_table
-from tests.replication.test_disk_repair import FileDisk, restart_with_damaged_page
-from tests.replication.test_log_gaps import damage_entries
-from tests.replication.test_override import move_to_directory, override_shard, stall_cluster
+from testbed.replication.clients import Client, Writer
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import FileDisk, damage_table, restart_with_damaged_page
+from testbed.replication.log_gaps import damage_entries
+from testbed.replication.recoveries import move_to_directory, override_shard, stall_cluster
 from tilemesh.cli.main import app
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import EPOCH_COUNT, remove_epoch, replace_epoch

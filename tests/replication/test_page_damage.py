@@ -7,10 +7,9 @@ from unittest import mock
 
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import start_cluster
-from tests.replication.fakes import PowerLossError
-from tests.replication.test_disk_repair import (
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import (
     PAGE_BYTES,
     FileDisk,
     count_deltas,
@@ -19,8 +18,9 @@ from tests.replication.test_disk_repair import (
     restart_with_damaged_page,
     write_long_log,
 )
-from tests.replication.test_log_gaps import recover_lone_log
-from tests.replication.test_override import override_shard
+from testbed.replication.fakes import PowerLossError
+from testbed.replication.log_gaps import recover_lone_log
+from testbed.replication.recoveries import override_shard
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.owner import ForeignDataError, Owner, check_owner, write_owner
 from tilemesh.replication.storage.records import RecordTable

@@ -8,9 +8,9 @@ from collections import Counter
 import msgspec
 import pytest
 
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import Cluster, start_cluster
-from tests.replication.fakes import create_plan
+from testbed.replication.clients import Client, Writer
+from testbed.replication.cluster import Cluster, start_cluster
+from testbed.replication.fakes import create_plan
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.stations import plan_stations
 from tilemesh.replication.sharding.placement import plan_shards

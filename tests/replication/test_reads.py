@@ -1,6 +1,6 @@
 from unittest import mock
 
-from tests.replication.clients import create_read, create_submit
+from testbed.replication.clients import create_read, create_submit
 from tilemesh.nodes.replica.feed_schedule import FeedPriority
 from tilemesh.protocol.messages import ReadReply, Redirect, Unavailable
 from tilemesh.protocol.mission import TABLET_ID

@@ -1,9 +1,9 @@
 import pytest
 
-from tests.replication.clients import Client, Writer, create_submit
-from tests.replication.cluster import Cluster, start_cluster
-from tests.replication.fakes import create_plan
-from tests.replication.plants import FORGETFUL_TABLET_PLANT, FORMER_VOTER_PLANT
+from testbed.replication.clients import Client, Writer, create_submit
+from testbed.replication.cluster import Cluster, start_cluster
+from testbed.replication.fakes import create_plan
+from testbed.replication.mutations import FORGETFUL_TABLET_PLANT, FORMER_VOTER_PLANT
 from tilemesh.protocol.messages import Redirect, Status
 from tilemesh.protocol.mission import TABLET_ID
 

@@ -2,7 +2,7 @@ from collections import Counter
 
 import pytest
 
-from tests.replication.recovery_search import RecoverySearch
+from testbed.replication.recovery_search import RecoverySearch
 from tilemesh.replication.admission import writes
 from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.storage.tiles import TileStore

@@ -4,9 +4,9 @@ from itertools import pairwise
 
 import pytest
 
-from tests.replication.clients import Client, Writer, create_read, create_submit
-from tests.replication.cluster import start_cluster
-from tests.replication.fakes import FakeState
+from testbed.replication.clients import Client, Writer, create_read, create_submit
+from testbed.replication.cluster import start_cluster
+from testbed.replication.fakes import FakeState
 from tilemesh.replication.admission.grants import REDUNDANT_PRIORITY
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.shard import Shard

@@ -1,7 +1,7 @@
 import pytest
 
-from tests.replication.clients import Client, Writer, create_read
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client, Writer, create_read
+from testbed.replication.cluster import start_cluster
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Redirect
 from tilemesh.replication.raft.messages import Append

@@ -4,8 +4,8 @@ import itertools
 
 import pytest
 
-from tests.replication.clients import Client
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client
+from testbed.replication.cluster import start_cluster
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import Incarnation
 from tilemesh.replication.raft.quorum import is_quorum_of

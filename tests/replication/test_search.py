@@ -2,8 +2,8 @@ import re
 
 import pytest
 
-from tests.replication.plants import HEALING_PLANTS, PLANTS, SEAL_PLANTS, SLOW_APPLY_PLANTS
-from tests.replication.search import (
+from testbed.replication.mutations import HEALING_PLANTS, PLANTS, SEAL_PLANTS, SLOW_APPLY_PLANTS
+from testbed.replication.search import (
     FaultSearch,
     ForkSearch,
     HealingSearch,

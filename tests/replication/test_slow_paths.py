@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import Cluster
-from tests.replication.fakes import FakeMesh, create_plan
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import Cluster
+from testbed.replication.fakes import FakeMesh, create_plan
 
 
 def start_distant_shard(monkeypatch, seed, cost, retry_factor, delivery_rate):

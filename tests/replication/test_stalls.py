@@ -5,18 +5,14 @@ from collections import Counter
 
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import Cluster, start_cluster
-from tests.replication.fakes import create_plan
-from tests.replication.plants import time_out_slow_copy
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import Cluster, start_cluster
+from testbed.replication.fakes import create_plan
+from testbed.replication.mutations import time_out_slow_copy
+from testbed.replication.writers import start_writing, wait_for_acknowledgement
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.wire import encode_message
-
-
-def wait_for_acknowledgement(cluster, writer, timeout_s=30):
-    start_s = cluster.now + 1
-    cluster.run_until(lambda: any(t > start_s for t in writer.acknowledged_s[-1:]), timeout_s)
 
 
 def run_until_configuration(cluster, predicate):
@@ -41,13 +37,6 @@ def restart_nodes(cluster, node_ids, wiped_id=None, duration_s=2):
     cluster.run_for(duration_s)
     for node_id in node_ids:
         cluster.start_replica(node_id)
-
-
-def start_writing(replica_count, **options):
-    cluster = start_cluster(replica_count, **options)
-    writer = Writer(cluster)
-    cluster.run_for(20)
-    return cluster, writer
 
 
 @pytest.mark.parametrize("is_one_wiped", [False, True])

@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from tests.replication.fakes import FakeDisk, FakeModel, FakePlatform, FakeState, create_plan
+from testbed.replication.fakes import FakeDisk, FakeModel, FakePlatform, FakeState, create_plan
 from tilemesh.protocol.messages import Quality, ViewId
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError

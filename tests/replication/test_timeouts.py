@@ -1,7 +1,7 @@
 """How soon a loss is noticed, and how consensus behaves while replies are slow."""
 
-from tests.replication.clients import Client, Writer
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Client, Writer
+from testbed.replication.cluster import start_cluster
 from tilemesh.replication.raft.messages import Append, AppendReply, TransferLeadership
 from tilemesh.replication.wire import encode_message
 

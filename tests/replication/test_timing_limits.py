@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import start_cluster
-from tests.replication.test_stalls import start_writing, wait_for_acknowledgement
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import start_cluster
+from testbed.replication.writers import start_writing, wait_for_acknowledgement
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a route outlives a crashed leader")

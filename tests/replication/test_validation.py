@@ -1,8 +1,8 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.replication.clients import Writer, create_submit
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Writer, create_submit
+from testbed.replication.cluster import start_cluster
 from tilemesh.replication.raft.messages import (
     Append,
     Entry,

@@ -3,8 +3,8 @@ import random
 
 import msgspec
 
-from tests.replication.clients import Writer
-from tests.replication.cluster import start_cluster
+from testbed.replication.clients import Writer
+from testbed.replication.cluster import start_cluster
 from tilemesh.protocol.messages import Message
 from tilemesh.replication.wire import decode_message, encode_message
 

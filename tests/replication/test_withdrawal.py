@@ -2,21 +2,14 @@
 
 import pytest
 
-from tests.replication.clients import Client, create_submit, create_withdrawal
-from tests.replication.cluster import start_cluster
-from tests.replication.test_override import recover_during_partition
+from testbed.replication.clients import Client, create_submit, create_withdrawal
+from testbed.replication.cluster import start_cluster
+from testbed.replication.recoveries import heal_partition, recover_during_partition
 from tilemesh.protocol.messages import Status
-from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.raft.epochs import TERMS_PER_EPOCH
 from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.wire import RestoreReply
-
-
-def heal_partition(cluster):
-    """Return how many deltas the shard has applied afterwards."""
-    cluster.cut_links.clear()
-    cluster.run_for(60)
-    return remove_epoch(cluster.replicas[cluster.find_leader()].service.get_tile_version(0))
 
 
 def test_late_duplicate_does_not_block_the_restoration_of_an_acknowledged_delta():

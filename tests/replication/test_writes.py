@@ -1,10 +1,10 @@
 import msgspec
 import pytest
 
-from tests.replication.clients import Client, create_outcome_query, create_submit
-from tests.replication.cluster import start_cluster
-from tests.replication.copies import stall_applies
-from tests.replication.test_override import override_shard
+from testbed.replication.clients import Client, create_outcome_query, create_submit
+from testbed.replication.cluster import start_cluster
+from testbed.replication.copies import stall_applies
+from testbed.replication.recoveries import override_shard
 from tilemesh.protocol.messages import Outcome, Redirect, Status
 from tilemesh.replication.raft.messages import Append, AppendReply, Probe
 from tilemesh.replication.storage import store

@@ -1,24 +1,16 @@
 """Hosts whose system clocks differ by minutes share one mission time."""
 
-import json
 from contextlib import ExitStack, closing
 
 import pytest
 
-from tests.runtime.fakes import create_hosts, create_options, create_world, wait_until
-from tests.runtime.test_shared_air import POSITIONS, Hosts
+from testbed.runtime.clocks import advance_system_clock, are_ports_free
+from testbed.runtime.fakes import create_hosts, create_options, create_world, wait_until
+from testbed.runtime.hosts import POSITIONS, Hosts
 from tilemesh.hardware import EVERY_NODE, Reception, Send, UdpRadio
 from tilemesh.runtime.deployment.deployment import plan_deployment
-from tilemesh.runtime.processes.launcher import bind_socket
-from tilemesh.scenario.errors import ScenarioError
 
 OFFSET_S = 240
-
-
-def advance_system_clock(config_path, offset_s):
-    """A host uses its system clock only as a difference from `start_unix_s`."""
-    config = json.loads(config_path.read_text())
-    config_path.write_text(json.dumps(config | {"start_unix_s": config["start_unix_s"] - offset_s}))
 
 
 @pytest.mark.parametrize(("index", "offset_s"), [(0, OFFSET_S), (0, -OFFSET_S), (2, OFFSET_S)])
@@ -70,17 +62,6 @@ def test_host_that_slept_catches_up_and_no_time_decreases(open_radio, offsets_s)
         return any(isinstance(event, Reception) and event.t >= OFFSET_S for event in events)
 
     wait_until(receive_frame, 30)
-
-
-def are_ports_free(config):
-    """The nodes of a killed host may outlive its command by a moment."""
-    host = config.hosts[0]
-    try:
-        for node_id in config.node_ids:
-            bind_socket((host.bind_address, host.base_port + node_id)).close()
-    except ScenarioError:
-        return False
-    return True
 
 
 def test_host_that_restarts_with_a_wrong_clock_takes_the_time_of_the_others(tmp_path):

@@ -3,10 +3,15 @@
 import msgspec
 import pytest
 
-from tests.runtime import test_collection
-from tests.runtime.test_collection import END_S, NAME, append_boot, collect_hosts
+from testbed.runtime.collection import (
+    END_S,
+    NAME,
+    append_boot,
+    collect_hosts,
+    hosts,  # noqa: F401
+)
 
-hosts = test_collection.hosts
+# ruff: noqa: F811
 
 
 def record_receptions(directory, boot, times_s):

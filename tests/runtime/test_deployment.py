@@ -8,7 +8,7 @@ from functools import partial
 
 import pytest
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     CountingReplica,
     FinishedRun,
     create_hosts,

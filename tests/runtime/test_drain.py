@@ -4,7 +4,13 @@ import math
 
 import pytest
 
-from tests.runtime.fakes import FinishedRun, IdleNode, create_sender, create_world, run_fake_mission
+from testbed.runtime.fakes import (
+    FinishedRun,
+    IdleNode,
+    create_sender,
+    create_world,
+    run_fake_mission,
+)
 from tilemesh.runtime.processes import supervisor
 
 

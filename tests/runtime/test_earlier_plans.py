@@ -5,8 +5,8 @@ from dataclasses import replace
 
 import pytest
 
-from tests.runtime.fakes import create_hosts, create_options, create_world
-from tests.world.mesh_sites import create_storeys
+from testbed.runtime.fakes import create_hosts, create_options, create_world
+from testbed.world.mesh_sites import create_storeys
 from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError

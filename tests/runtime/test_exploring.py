@@ -8,7 +8,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     FinishedRun,
     create_hosts,
     create_options,
@@ -17,6 +17,7 @@ from tests.runtime.fakes import (
     create_world,
     run_fake_mission,
 )
+from testbed.runtime.worlds import START, create_exploring_world
 from tilemesh.evaluation.trajectories import write_trajectories
 from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.runtime.deployment.collection import collect_run
@@ -26,13 +27,7 @@ from tilemesh.runtime.processes.process_tools import fork_process
 from tilemesh.runtime.processes.warm_up import warm_kernels
 from tilemesh.scenario.errors import ScenarioError
 
-START = (6.0, -2.0, 4.5)
-"""Outside the front wall, at the height of floor 1."""
 FAR_AWAY = (6.0, -100.0, 4.5)
-
-create_exploring_world = partial(
-    create_world, swarm={"navigation": "explore"}, positions=[START] * 7
-)
 
 
 def run_on_two_hosts(path, nodes, world):

@@ -5,7 +5,7 @@ import os
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     CountingReplica,
     IdleNode,
     create_sender,

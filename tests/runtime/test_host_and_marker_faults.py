@@ -5,11 +5,11 @@ from contextlib import closing, suppress
 
 import pytest
 
-from tests.cli.test_driver_readings import ScriptedDriver, directory  # noqa: F401
-from tests.runtime.fakes import wait_until
-from tests.runtime.test_clock_offsets import advance_system_clock, are_ports_free
-from tests.runtime.test_shared_air import Hosts
-from tests.viewer.test_marker_copies import MarkerSwarm, serve_tablet
+from testbed.cli.drivers import ScriptedDriver, directory  # noqa: F401
+from testbed.runtime.clocks import advance_system_clock, are_ports_free
+from testbed.runtime.fakes import wait_until
+from testbed.runtime.hosts import Hosts
+from testbed.viewer.markers import MarkerSwarm, serve_tablet
 from tilemesh.hardware import run_node
 from tilemesh.runtime.deployment.deployment import read_config
 from tilemesh.runtime.deployment.shared_clock import SharedClock

@@ -6,10 +6,10 @@ import time
 from contextlib import ExitStack
 from pathlib import Path
 
+from testbed.cli.commands import run_command, start_command
 from testbed.independent.observations import load_observations
 from testbed.independent.violations import find_violations
-from tests.cli.commands import run_command, start_command
-from tests.runtime.fakes import create_hosts, wait_until
+from testbed.runtime.fakes import create_hosts, wait_until
 from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS

@@ -8,7 +8,7 @@ from contextlib import ExitStack, closing
 
 import pytest
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     CountingReplica,
     FinishedRun,
     IdleNode,
@@ -17,7 +17,7 @@ from tests.runtime.fakes import (
     create_world,
     wait_until,
 )
-from tests.runtime.test_shared_air import POSITIONS
+from testbed.runtime.hosts import POSITIONS
 from tilemesh.hardware import EVERY_NODE, Reception, Send, SendReport, UdpRadio
 from tilemesh.runtime.deployment import deployment
 from tilemesh.runtime.deployment.deployment import plan_deployment, run_config

@@ -4,7 +4,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
+from testbed.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
 from tilemesh.protocol.radio import QUEUE_FRAMES
 from tilemesh.runtime.disk import SqliteDisk
 

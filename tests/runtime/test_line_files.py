@@ -5,7 +5,7 @@ import resource
 import msgspec
 import pytest
 
-from tests.nodes.swarm import build_small_world
+from testbed.nodes.swarm import build_small_world
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.flight_log import read_legs
 from tilemesh.runtime.line_files import LineWriter

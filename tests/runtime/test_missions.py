@@ -7,7 +7,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     CountingReplica,
     IdleNode,
     create_sender,

@@ -7,7 +7,7 @@ from contextlib import closing, suppress
 
 import pytest
 
-from tests.nodes.swarm import build_small_world
+from testbed.nodes.swarm import build_small_world
 from tilemesh.hardware import run_node
 from tilemesh.nodes.tablet import store as tablet_store
 from tilemesh.replication.storage import store

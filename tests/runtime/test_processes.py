@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     FinishedRun,
     IdleNode,
     create_sender,
@@ -18,11 +18,12 @@ from tests.runtime.fakes import (
     run_fake_mission,
     wait_until,
 )
+from testbed.runtime.processes import is_running
 
 LAUNCHER_PROGRAM = """
 import os, sys
 from pathlib import Path
-from tests.runtime.fakes import IdleNode, create_world, run_fake_mission
+from testbed.runtime.fakes import IdleNode, create_world, run_fake_mission
 
 class ReportingNode(IdleNode):
     def get_status(self):
@@ -37,13 +38,6 @@ world = create_world(600, faults=[pause])
 node_classes = dict.fromkeys(range(7), ReportingNode)
 run_fake_mission(Path(sys.argv[1]), node_classes, world, "run", monitor=monitor)
 """
-
-
-def is_running(process_id):
-    try:
-        return Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
-    except (FileNotFoundError, ProcessLookupError):
-        return False
 
 
 @pytest.mark.parametrize(

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tests.runtime.fakes import FRAME_TIME_S, create_sender, create_world, run_fake_mission
+from testbed.runtime.fakes import FRAME_TIME_S, create_sender, create_world, run_fake_mission
 from tilemesh.protocol.radio import EVERY_NODE
 
 FRAMES_PER_S = 1 / FRAME_TIME_S

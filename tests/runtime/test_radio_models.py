@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import trimesh
 
-from tests.runtime.fakes import create_sender, create_world, run_fake_mission
+from testbed.runtime.fakes import create_sender, create_world, run_fake_mission
 from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.runtime import radio_models
 from tilemesh.runtime.radio_models import ENTRY_POINT_GROUP, Link, RadioSite, load_radio_model

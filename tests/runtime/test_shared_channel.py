@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from tests.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
+from testbed.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
 from tilemesh.protocol.radio import Send
 from tilemesh.runtime.processes import supervisor
 

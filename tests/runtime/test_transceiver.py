@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
-from tests.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
+from testbed.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
 from tilemesh.protocol.radio import (
     EVERY_NODE,
     QUEUE_FRAMES,

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from tests.runtime.fakes import (
+from testbed.runtime.fakes import (
     FinishedRun,
     IdleNode,
     create_pilot,
@@ -19,8 +19,8 @@ from tests.runtime.fakes import (
     run_fake_mission,
     wait_until,
 )
-from tests.runtime.test_exploring import create_exploring_world
-from tests.runtime.test_processes import is_running
+from testbed.runtime.processes import is_running
+from testbed.runtime.worlds import create_exploring_world
 from tilemesh.protocol.radio import EVERY_NODE, Send
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
@@ -123,7 +123,7 @@ def test_dead_worker_ends_the_run_with_its_cause(tmp_path, end_process, cause):
 SIMULATOR_PROGRAM = """
 import os, sys
 from pathlib import Path
-from tests.runtime.fakes import IdleNode, create_world, run_fake_mission
+from testbed.runtime.fakes import IdleNode, create_world, run_fake_mission
 
 class ReportingNode(IdleNode):
     def get_status(self):

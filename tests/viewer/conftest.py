@@ -10,7 +10,7 @@ from testbed.browser import (
     launch_browser,
     serve_live_map,
 )
-from tests.viewer.swarm import build_small_world
+from testbed.viewer.swarm import build_small_world
 from tilemesh.runtime.simulator.simulator import simulate
 
 expect.set_options(timeout=TIMEOUT_S * 1000)

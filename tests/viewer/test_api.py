@@ -6,17 +6,13 @@ import zipfile
 from contextlib import closing
 
 import pytest
-from fastapi.testclient import TestClient
 
+from testbed.viewer.clients import MARKER, ORIGIN, create_client
 from tilemesh.viewer import annotations
-from tilemesh.viewer.app import create_app
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, create_endpoint, open_listener
-from tilemesh.viewer.tablet_map import TabletMap
 
-ORIGIN = "http://127.0.0.1:8000"
-MARKER = {"floor": 0, "position": [5, 5, 0], "kind": "victim", "text": "<b>助けて</b>\n'; --"}
 VERSION_1_ANNOTATIONS = """
 CREATE TABLE markers (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER,
     x REAL, y REAL, z REAL, kind TEXT, text TEXT);
@@ -27,12 +23,6 @@ INSERT INTO priority_region VALUES
     (0, CAST('{"floor":1,"minimum":[1,1],"maximum":[7,3],"tiles":[20,21]}' AS BLOB));
 PRAGMA user_version = 1;
 """
-
-
-def create_client(run_directory, token=None, clock=None):
-    """The client calls the application directly and opens no socket."""
-    tablet_map = TabletMap(find_tablet_directory(run_directory))
-    return TestClient(create_app(tablet_map, Endpoint("127.0.0.1", 8000, token), clock), ORIGIN)
 
 
 @pytest.fixture

@@ -17,7 +17,7 @@ from testbed.browser import (
     serve_finished_run,
     wait_until,
 )
-from tests.viewer.swarm import SCENARIO
+from testbed.viewer.swarm import SCENARIO
 from tilemesh.viewer.endpoint import create_endpoint
 
 MIN_TARGET_PX = 48

@@ -5,32 +5,16 @@ import shutil
 
 import pytest
 
-from tests.viewer.test_api import create_client
+from testbed.viewer.clients import create_client
+from testbed.viewer.markers import (
+    merge_stores,
+    record_copies,
+    stores,  # noqa: F401
+)
 from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore, UnknownMarkerError
 from tilemesh.viewer.clock import LiveClock
 
-
-@pytest.fixture
-def stores(tmp_path):
-    """Two disks with marker 1. The first has restarted at 60 s since, and has edited it."""
-    for name in ("first", "second"):
-        (tmp_path / name).mkdir()
-    first, second = AnnotationStore(tmp_path / "first"), AnnotationStore(tmp_path / "second")
-    first.add_marker(30, 0, (1, 1, 0), "victim", "one person")
-    shutil.copy(first.directory / DATABASE_NAME, second.directory)
-    first.reserve_numbers(60)
-    first.update_marker(1, text="safe")
-    record_copies(first)
-    return first, second
-
-
-def record_copies(store):
-    store.merge_records([], frozenset(store.read_records().values()))
-
-
-def merge_stores(source, destination):
-    destination.merge_records(source.read_records().values(), frozenset())
-    return [marker.text for marker in destination.read_markers()]
+# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("boot_s", [200, 40], ids=["correct_clock", "slow_clock"])

@@ -11,9 +11,9 @@ import pytest
 import trimesh
 
 from testbed.browser import serve_finished_run
-from tests.viewer.box_maps import ENTRANCE, FLOORS, BoxMap
-from tests.viewer.test_api import create_client
-from tests.viewer.test_split_levels_and_rails import fly_boxes, list_hall_boxes
+from testbed.viewer.box_maps import ENTRANCE, FLOORS, BoxMap
+from testbed.viewer.clients import create_client
+from testbed.viewer.halls import fly_boxes, list_hall_boxes
 from tilemesh.nodes.tablet.changes import Change
 from tilemesh.nodes.tablet.store import CellChange, ChangedCell
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS

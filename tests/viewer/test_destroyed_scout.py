@@ -2,10 +2,7 @@
 
 import pytest
 
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_missing_evidence import list_trusted_tiles
-
-# ruff: noqa: F811
+from testbed.viewer.freshness import list_trusted_tiles
 
 SILENT_SCOUT_BUG = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a destroyed scout equals one that is out of range"

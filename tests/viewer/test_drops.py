@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import PERSON, BoxMap
+from testbed.viewer.box_maps import PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor

@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.swarm import SteppedSwarm, advance_mission
+from testbed.viewer.swarm import SteppedSwarm, advance_mission
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.viewer.trust import Freshness
 from tilemesh.world.world import build_world

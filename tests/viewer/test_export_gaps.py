@@ -13,11 +13,10 @@ import pytest
 import yaml
 from scipy.spatial.transform import Rotation
 
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_api import create_client
-from tests.viewer.test_exports import run_program
-from tests.viewer.test_marker_copies import MarkerSwarm
-from tests.viewer.test_missing_evidence import restart_out_of_range, send_request
+from testbed.programs import run_program
+from testbed.viewer.clients import create_client
+from testbed.viewer.freshness import restart_out_of_range, send_request
+from testbed.viewer.markers import MarkerSwarm
 from tilemesh.graphics.pictures import aim_camera
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.archive import MapArchive, find_tablet_directory
@@ -25,8 +24,6 @@ from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.exports import export_map, export_picture, write_export
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.tablet_map import TabletMap
-
-# ruff: noqa: F811
 
 
 def export_metadata(swarm, path, at_s=None):

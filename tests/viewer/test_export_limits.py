@@ -9,7 +9,7 @@ import pytest
 import trimesh
 
 from testbed.browser import wait_until
-from tests.viewer.test_api import MARKER, create_client
+from testbed.viewer.clients import MARKER, create_client
 from tilemesh.viewer.api import downloads
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import meshes

@@ -3,7 +3,6 @@
 import itertools
 import json
 import re
-import shutil
 import sqlite3
 import struct
 import subprocess
@@ -23,6 +22,7 @@ from scipy import ndimage
 from scipy.spatial import distance
 
 from testbed.browser import TILEMESH
+from testbed.programs import run_program
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.viewer.annotations import AnnotationStore
@@ -56,12 +56,6 @@ def tablet_map(run_directory):
 def list_surfaces(tablet_map):
     views = tablet_map.archive.read_snapshot().views
     return [tablet_map.get_geometry(views[tile]).surface for tile in sorted(views)]
-
-
-def run_program(name, *arguments):
-    if not shutil.which(name):
-        pytest.skip(f"needs {name} on PATH")
-    return subprocess.run([name, *arguments], capture_output=True, check=True, text=True).stdout
 
 
 def list_notes(metadata):

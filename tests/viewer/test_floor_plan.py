@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import BoxMap
+from testbed.viewer.box_maps import BoxMap
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan

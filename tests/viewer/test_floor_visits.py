@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_missing_evidence import read_status
+from testbed.viewer.freshness import read_status
 from tilemesh.nodes.tablet.store import VISIT_DTYPE, StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
@@ -18,7 +17,7 @@ from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.observation import compute_floor_observation_time, list_observation_times
 
 
-def test_scout_on_the_floor_below_is_no_visit(start_swarm):  # noqa: F811
+def test_scout_on_the_floor_below_is_no_visit(start_swarm):
     swarm = start_swarm("building.floor_height_m=2.6", "duration_s=120")
     swarm.run_for(30)
     tablet = swarm.get_node(TABLET_ID)

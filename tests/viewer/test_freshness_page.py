@@ -6,7 +6,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import TIMEOUT_S, wait_until
-from tests.viewer.swarm import SteppedSwarm, advance_mission, build_small_world
+from testbed.viewer.swarm import SteppedSwarm, advance_mission, build_small_world
 from tilemesh.viewer.trust import Freshness
 
 FAULTS = """

@@ -4,14 +4,11 @@ import errno
 
 import pytest
 
-from tests.disk_calls import fail_calls
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_api import create_client
-from tests.viewer.test_missing_evidence import TRUSTED_STATES, read_status
+from testbed.disk_calls import fail_calls
+from testbed.viewer.clients import create_client
+from testbed.viewer.freshness import TRUSTED_STATES, read_status
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.clock import LiveClock
-
-# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("navigation", ["planned", "explore"])

@@ -11,7 +11,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import wait_until
-from tests.viewer.swarm import SteppedSwarm, build_small_world
+from testbed.viewer.swarm import SteppedSwarm, build_small_world
 from tilemesh.viewer.floor_plan import LEGEND, Space
 
 FAULTS = """

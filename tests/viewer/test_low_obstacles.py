@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.viewer.box_maps import PERSON, BoxMap
+from testbed.viewer.box_maps import PERSON, BoxMap
 from tilemesh.viewer.exports.occupancy_maps import mark_drivable_pixels
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.routing import RoutePlanner

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.viewer.box_maps import ENTRANCE, PERSON, BoxMap
+from testbed.viewer.box_maps import ENTRANCE, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.readiness import assess_readiness

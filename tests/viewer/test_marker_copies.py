@@ -2,14 +2,13 @@
 
 import random
 import shutil
-from contextlib import closing, contextmanager
+from contextlib import closing
 
-import httpx
 import pytest
 
-from testbed.browser import TIMEOUT_S, is_serving, wait_until
-from tests.nodes.swarm import Swarm
-from tests.viewer.test_missing_evidence import read_status, send_request
+from testbed.browser import wait_until
+from testbed.viewer.freshness import read_status, send_request
+from testbed.viewer.markers import MarkerSwarm, serve_tablet
 from tilemesh.protocol.marker_messages import (
     CHANGE_KEY_PREFIX,
     MarkerRecord,
@@ -18,55 +17,11 @@ from tilemesh.protocol.marker_messages import (
 )
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.annotations import (
-    DATABASE_NAME,
     AnnotationStore,
     DeletedMarkerError,
     UnknownMarkerError,
 )
-from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.marker_collection import collect_markers
-from tilemesh.viewer.server import create_viewer_hook
-
-
-class MarkerSwarm(Swarm):
-    """Does in mission time what the live viewer does in wall time."""
-
-    def __init__(self, path, *overrides):
-        settings = "duration_s=900", "sensor.rate_hz=0.1", "swarm.drones=6", "swarm.replicas=5"
-        super().__init__(path, *settings, *overrides)
-        directory = self.mission.directory.get_node_directory("tablet")
-        self.store = AnnotationStore(directory, self.plan.mission_id)
-        self.path = directory / DATABASE_NAME
-
-    def add_marker(self, text, key=None):
-        return self.store.add_marker(self.now, 0, (4.0, 4.0, 0.0), "victim", text, key)
-
-    def exchange_until(self, is_done, timeout_s=120):
-        end_s = self.now + timeout_s
-        while True:
-            backup = self.get_node(TABLET_ID).marker_backup
-            records, copied_records = backup.state
-            backup.stored_records = self.store.read_records()
-            self.store.merge_records([*records.values(), *backup.received_records], copied_records)
-            backup.merged_records = backup.received_records
-            if is_done():
-                return
-            assert self.now < end_s
-            self.run_for(1)
-
-    def exchange_for(self, duration_s):
-        end_s = self.now + duration_s
-        self.exchange_until(lambda: self.now >= end_s)
-
-    def wait_for_copies(self):
-        self.exchange_until(lambda: not self.store.read_marker_list().uncopied_ids)
-
-    def replace_tablet_disk(self, earlier_path=None):
-        self.path.unlink()
-        if earlier_path:
-            shutil.copy(earlier_path, self.path)
-        self.restart_node(TABLET_ID, wipes_disk=True)
-        self.store.reserve_numbers(self.now)
 
 
 @pytest.fixture
@@ -182,19 +137,6 @@ def test_requests_from_before_a_wipe_change_no_other_marker_and_add_none(swarm):
     with pytest.raises(DeletedMarkerError):
         swarm.add_marker("mistake", "b")
     assert swarm.add_marker("next").id > retries[1].id
-
-
-@contextmanager
-def serve_tablet(swarm):
-    endpoint, tablet = create_endpoint(), swarm.get_node(TABLET_ID)
-    stop_viewer = create_viewer_hook(endpoint)(tablet, swarm.path.parent, lambda: swarm.now)
-    try:
-        swarm.run_for(1)
-        wait_until(lambda: is_serving(endpoint.url))
-        with httpx.Client(base_url=endpoint.url, timeout=TIMEOUT_S, trust_env=False) as client:
-            yield client
-    finally:
-        stop_viewer(False)
 
 
 def test_live_server_copies_a_marker_and_serves_it_again_after_a_wipe(swarm):

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import BoxMap
+from testbed.viewer.box_maps import BoxMap
 from tilemesh.viewer.measurement import resolve_end
 
 

@@ -7,36 +7,19 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from tests.localization.flights import FULL_SENSOR
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_api import create_client
+from testbed.localization.flights import FULL_SENSOR
+from testbed.viewer.clients import create_client
+from testbed.viewer.freshness import (
+    list_trusted_tiles,
+    read_status,
+    restart_out_of_range,
+    send_request,
+)
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews, PoseReport
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.trust import Freshness
-
-# ruff: noqa: F811
-
-TRUSTED_STATES = {Freshness.CURRENT, Freshness.UNMAPPED}
-
-
-def send_request(swarm, path):
-    clock = LiveClock()
-    clock.set_time(swarm.now)
-    return create_client(swarm.mission.get_database_path(TABLET_ID).parents[2], clock=clock).get(
-        f"/api/{path}"
-    )
-
-
-def read_status(swarm):
-    return send_request(swarm, "status?accepts_rollback=true").json()
-
-
-def list_trusted_tiles(swarm):
-    states = read_status(swarm)["tile_states"]
-    return {tile for tile, state in enumerate(states) if state in TRUSTED_STATES}
 
 
 @pytest.mark.parametrize("fault", ["crash", "wipe", "rollback"])
@@ -61,11 +44,6 @@ def test_no_answer_has_a_lower_version_after_a_restart(start_swarm, tmp_path, fa
     swarm.wait_until(lambda: send_request(swarm, "status").status_code == 200)
     assert swarm.now < 60
     assert np.greater_equal(read_status(swarm)["tile_versions"], versions).all()
-
-
-def restart_out_of_range(swarm, wipes_disk):
-    swarm.accept_delivery = lambda envelope: envelope.destination != TABLET_ID
-    swarm.restart_node(TABLET_ID, wipes_disk=wipes_disk)
 
 
 def test_tablet_that_restarts_out_of_range_trusts_no_tile_and_then_serves_its_map(start_swarm):

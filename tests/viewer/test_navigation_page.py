@@ -7,7 +7,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import serve_finished_run, wait_until
-from tests.viewer.swarm import build_small_world
+from testbed.viewer.swarm import build_small_world
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.world.raycast import RayCaster

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from PIL import Image
 
-from tests.viewer.box_maps import FLOORS, BoxMap
+from testbed.viewer.box_maps import FLOORS, BoxMap
 from tilemesh.viewer.exports.occupancy_maps import write_occupancy_maps
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, OBSTACLE
 

@@ -4,7 +4,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import wait_until
-from tests.viewer.test_warning_page import override_status
+from testbed.viewer.status_overrides import override_status
 
 HAZARD = {"id": 1, "t": 1, "floor": 0, "position": [6, 4, 0], "kind": "hazard", "text": ""}
 

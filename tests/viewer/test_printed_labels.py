@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import numpy as np
 from matplotlib.figure import Figure
 
-from tests.viewer.box_maps import BoxMap
+from testbed.viewer.box_maps import BoxMap
 from tilemesh.viewer.exports import printed_plans
 
 

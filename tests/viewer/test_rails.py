@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import DRONE, PERSON, BoxMap
+from testbed.viewer.box_maps import DRONE, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.routing import RoutePlanner

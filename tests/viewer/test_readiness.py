@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import ENTRANCE, BoxMap
+from testbed.viewer.box_maps import ENTRANCE, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE, TileGrid
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.readiness import assess_readiness

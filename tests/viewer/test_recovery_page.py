@@ -3,7 +3,7 @@
 from playwright.sync_api import expect
 
 from testbed.browser import wait_until
-from tests.viewer.swarm import SteppedSwarm, build_small_world
+from testbed.viewer.swarm import SteppedSwarm, build_small_world
 
 FAULTS = """
 [[faults]]

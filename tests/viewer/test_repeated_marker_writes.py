@@ -2,11 +2,13 @@
 
 import pytest
 
-from tests.viewer import test_concurrent_disks
-from tests.viewer.test_concurrent_disks import merge_stores
+from testbed.viewer.markers import (
+    merge_stores,
+    stores,  # noqa: F401
+)
 from tilemesh.viewer.annotations import AnnotationStore
 
-stores = test_concurrent_disks.stores
+# ruff: noqa: F811
 
 
 def delete_or_edit(store, texts):

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 
 from testbed.browser import wait_until
-from tests.nodes.swarm import build_small_world
+from testbed.nodes.swarm import build_small_world
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID

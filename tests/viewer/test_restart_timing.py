@@ -5,9 +5,9 @@ from contextlib import closing
 import pytest
 
 from testbed.browser import wait_until
-from tests.nodes.swarm import build_small_world
-from tests.viewer.test_marker_copies import MarkerSwarm
-from tests.viewer.test_missing_evidence import read_status
+from testbed.nodes.swarm import build_small_world
+from testbed.viewer.freshness import read_status
+from testbed.viewer.markers import MarkerSwarm
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID

@@ -4,17 +4,15 @@ import shutil
 
 import numpy as np
 
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.nodes.test_recovery import SWARM, find_busiest_shard
-from tests.nodes.test_restoration_after_recovery import recover_without
-from tests.viewer.test_missing_evidence import read_status, send_request
+from testbed.nodes.recoveries import SWARM, find_busiest_shard, recover_without
+from testbed.viewer.freshness import read_status, send_request
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.wire import RestoreReply
 from tilemesh.runtime.disk import copy_database
 
 
-def test_no_version_falls_while_the_tablet_merges_its_views_again(start_swarm, tmp_path):  # noqa: F811
+def test_no_version_falls_while_the_tablet_merges_its_views_again(start_swarm, tmp_path):
     swarm = start_swarm(*SWARM, "duration_s=45", "drain_s=400")
     swarm.simulator.control._is_drained = lambda now: False
     swarm.run_for(30)

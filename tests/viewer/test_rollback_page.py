@@ -5,7 +5,7 @@ import base64
 import pytest
 from playwright.sync_api import expect
 
-from tests.viewer.test_warning_page import override_status
+from testbed.viewer.status_overrides import override_status
 from tilemesh.viewer.floor_plan import Space
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.viewer.box_maps import DRONE, PERSON, BoxMap
+from testbed.viewer.box_maps import DRONE, PERSON, BoxMap
 from tilemesh.viewer.routing import RoutePlanner
 
 

@@ -4,7 +4,7 @@ from itertools import pairwise, product
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import DRONE, FLOORS, PERSON, BoxMap
+from testbed.viewer.box_maps import DRONE, FLOORS, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.route_ends import mark_beyond_walls

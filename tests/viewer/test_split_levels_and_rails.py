@@ -6,8 +6,8 @@ from dataclasses import replace
 import pytest
 import trimesh
 
-from tests.viewer.box_maps import DRONE, ENTRANCE, BoxMap
-from tilemesh import api
+from testbed.viewer.box_maps import DRONE, ENTRANCE, BoxMap
+from testbed.viewer.halls import fly_boxes, list_hall_boxes
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import export_map
@@ -17,52 +17,9 @@ from tilemesh.viewer.readiness import assess_readiness
 from tilemesh.viewer.routing import DEFAULT_PERSON, RoutePlanner
 from tilemesh.viewer.tablet_map import TabletMap
 
-SCENARIO = """
-duration_s = 80
-drain_s = 20
-[swarm]
-drones = 8
-hotspot_drones = 0
-[building]
-kind = "mesh"
-path = "site.obj"
-up_axis = "z"
-scale = 1
-entrance = [-2, 4, 1]
-"""
-BOX_QUADS = ((0, 1, 3, 2), (4, 6, 7, 5), (0, 4, 5, 1), (2, 3, 7, 6), (0, 2, 6, 4), (1, 5, 7, 3))
-
 
 def mark_known_bug(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def list_hall_boxes(width, depth, height):
-    return [
-        (-4, -1, -0.3, width + 1, depth + 1, 0),
-        (-0.2, -0.2, height, width + 0.2, depth + 0.2, height + 0.2),
-        (-0.2, -0.2, 0, width + 0.2, 0, height),
-        (-0.2, depth, 0, width + 0.2, depth + 0.2, height),
-        (width, 0, 0, width + 0.2, depth, height),
-        (-0.2, 0, 0, 0, 3, height),
-        (-0.2, 5, 0, 0, depth, height),
-        (-0.2, 3, 2.1, 0, 5, height),
-    ]
-
-
-def fly_boxes(directory, boxes, building_keys=""):
-    """Return the run directory of a building of `boxes`, each (x0, y0, z0, x1, y1, z1)."""
-    lines = []
-    for index, (x0, y0, z0, x1, y1, z1) in enumerate(boxes):
-        lines += [
-            f"v {x:.4f} {y:.4f} {z:.4f}" for x in (x0, x1) for y in (y0, y1) for z in (z0, z1)
-        ]
-        for a, b, c, d in ([8 * index + k + 1 for k in quad] for quad in BOX_QUADS):
-            lines += [f"f {a} {b} {c}", f"f {a} {c} {d}"]
-    (directory / "site.obj").write_text("\n".join(lines) + "\n")
-    (directory / "scenario.toml").write_text(SCENARIO + building_keys)
-    api.run_mission(api.load_scenario(directory / "scenario.toml"), directory / "run", workers=1)
-    return directory / "run"
 
 
 @pytest.fixture(scope="module")

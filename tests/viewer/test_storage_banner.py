@@ -8,7 +8,7 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
-from tests.viewer.test_api import create_client
+from testbed.viewer.clients import create_client
 from tilemesh.replication.storage.failures import Failure
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.clock import LiveClock

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.viewer.test_changes import create_log
+from testbed.viewer.change_logs import create_log
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.viewer.archive import Snapshot
 

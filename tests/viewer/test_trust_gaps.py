@@ -4,22 +4,14 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from tests.localization.flights import FULL_SENSOR
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_missing_evidence import list_trusted_tiles, read_status
-from tests.viewer.test_warning_page import override_status
+from testbed.localization.flights import FULL_SENSOR
+from testbed.viewer.freshness import format_dropout, list_trusted_tiles, read_status
+from testbed.viewer.status_overrides import override_status
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.pose_error import PoseError
-
-# ruff: noqa: F811
-
-
-def format_dropout(count):
-    fault = f'at_s = 12, kind = "out_of_range", target = "scouts", count = {count}'
-    return f"faults=[{{{fault}, duration_s = 80}}]"
 
 
 def test_floor_behind_a_hovering_relay_is_heard(start_swarm):

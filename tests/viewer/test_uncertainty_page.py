@@ -7,8 +7,8 @@ import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import serve_live_map
-from tests.localization.flights import displace_scout
-from tests.viewer.swarm import build_small_world
+from testbed.localization.flights import displace_scout
+from testbed.viewer.swarm import build_small_world
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.viewer.exports import export_map
 

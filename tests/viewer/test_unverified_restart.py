@@ -6,16 +6,13 @@ from contextlib import closing
 import pytest
 import yaml
 
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_marker_copies import MarkerSwarm
-from tests.viewer.test_missing_evidence import read_status, restart_out_of_range, send_request
+from testbed.viewer.freshness import read_status, restart_out_of_range, send_request
+from testbed.viewer.markers import MarkerSwarm
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.disk import copy_database
 from tilemesh.viewer.exports import export_map
 from tilemesh.viewer.marker_exchange import start_marker_exchange
-
-# ruff: noqa: F811
 
 ROUTE_QUERY = "route?floor=0&x=4&y=4"
 

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.viewer.box_maps import ENTRANCE, BoxMap
+from testbed.viewer.box_maps import ENTRANCE, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN
 from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.floors import Floor

@@ -5,17 +5,11 @@ import dataclasses
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
+from testbed.viewer.status_overrides import override_status
 from tilemesh.nodes.tablet.store import ShardStall
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.tablet_map import TabletMap
-
-
-def override_status(tablet):
-    """Return the status that the page gets from now on."""
-    status = tablet.fetch_json("status")
-    tablet.page.route("**/api/status*", lambda route: route.fulfill(json=status))
-    return status
 
 
 def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_page, live_url):

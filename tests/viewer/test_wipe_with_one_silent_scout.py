@@ -2,12 +2,8 @@
 
 import pytest
 
-from tests.nodes.conftest import start_swarm  # noqa: F401
-from tests.viewer.test_missing_evidence import list_trusted_tiles, read_status
-from tests.viewer.test_trust_gaps import format_dropout
+from testbed.viewer.freshness import format_dropout, list_trusted_tiles, read_status
 from tilemesh.protocol.mission import TABLET_ID
-
-# ruff: noqa: F811
 
 
 @pytest.mark.parametrize("wipes_disk", [False, True])

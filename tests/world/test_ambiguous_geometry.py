@@ -4,25 +4,16 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.mesh_sites import create_boxes, create_storeys
-from tests.world.recording.captures import (
-    OPTICAL_AXES,
+from testbed.world.axes import TO_Y_UP, assert_has_heights
+from testbed.world.houses import load_mesh, write_mesh
+from testbed.world.mesh_sites import create_boxes, create_storeys
+from testbed.world.recording.captures import (
     open_world,
-    render_capture,
     render_lap,
     write_tum,
 )
-from tests.world.test_input_regressions import TO_Y_UP, assert_has_heights
-from tests.world.test_meshes import load_mesh, write_mesh
+from testbed.world.recording.walks import render_straight_walk
 from tilemesh.scenario.errors import ScenarioError
-
-
-def render_straight_walk(width_m, height_m, roll_deg):
-    t = np.arange(20)
-    positions = np.column_stack([1 + 0.3 * t, width_m / 2 + 0.2 * np.sin(t), np.full(20, 1.3)])
-    angles_deg = np.column_stack([4 * np.sin(1.3 * t + 1), 2 * np.cos(t), np.full(20, roll_deg)])
-    cameras = Rotation.from_euler("ZYX", angles_deg, degrees=True) * OPTICAL_AXES
-    return render_capture(positions, cameras, np.array([[0, 0, 0], [10, width_m, height_m]]))
 
 
 @pytest.mark.parametrize("up_axis", ["y", "z"])

@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.world.mesh_sites import create_boxes, create_storeys, create_walls
-from tests.world.test_mesh_sites import load_site
+from testbed.world.mesh_sites import create_boxes, create_storeys, create_walls
+from testbed.world.site_loading import load_site
 
 
 def create_roof_deck(parapet_m, has_stairs):

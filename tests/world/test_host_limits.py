@@ -2,7 +2,7 @@ import resource
 
 import pytest
 
-from tests.world.test_world import build_small_world
+from testbed.world.small_worlds import build_small_world
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.inspection.checks import check_mission

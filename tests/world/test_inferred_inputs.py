@@ -6,13 +6,13 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.mesh_sites import create_boxes, create_storeys
-from tests.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
-from tests.world.recording.test_bag_poses import compute_body_poses, read_inferred_keys
-from tests.world.test_ambiguous_geometry import render_straight_walk
-from tests.world.test_input_regressions import assert_has_heights
-from tests.world.test_mesh_formats import encode_obj, measure_area, read_content
-from tests.world.test_meshes import create_world, load_mesh, write_mesh
+from testbed.world.axes import assert_has_heights
+from testbed.world.houses import create_world, load_mesh, write_mesh
+from testbed.world.mesh_files import encode_obj, measure_area, read_content
+from testbed.world.mesh_sites import create_boxes, create_storeys
+from testbed.world.recording.bag_poses import read_inferred_keys
+from testbed.world.recording.captures import open_world, render_capture, write_tum
+from testbed.world.recording.walks import compute_camera_poses, render_straight_walk
 from tilemesh.evaluation.flown_world import _read_flown_mesh
 from tilemesh.scenario.errors import ScenarioError
 
@@ -55,13 +55,6 @@ def test_bungalow_needs_no_up_axis(tmp_path, length_m):
     mesh = create_storeys(2.6, slab_m=0.2).apply_scale((length_m / 12, 1, 1))
     mesh += create_boxes(*((x, 0, 0, x + 0.1, 6.8, 2.6) for x in (4, 8, 12)))
     assert_has_extents(tmp_path / "bungalow.obj", mesh)
-
-
-def compute_camera_poses(times_s):
-    yaws_rad = 0.6 * times_s + 0.1 * np.sin(times_s)
-    return compute_body_poses(times_s)[0], Rotation.from_euler(
-        "z", yaws_rad[:, None]
-    ) * OPTICAL_AXES
 
 
 @pytest.mark.parametrize("seed", [0, 3])

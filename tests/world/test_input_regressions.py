@@ -9,27 +9,20 @@ import pytest
 import trimesh
 from scipy.spatial.transform import Rotation
 
-from tests.world.mesh_sites import create_boxes, create_storeys
-from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
-from tests.world.recording.test_bag_frames import (
+from testbed.world.axes import TIMES_S, TO_Y_UP, assert_has_heights
+from testbed.world.houses import get_corners, load_mesh, write_mesh
+from testbed.world.mesh_sites import create_boxes, create_storeys
+from testbed.world.recording.bag_flights import (
     IDENTITY,
     add_body,
     assert_has_poses,
     create_flight,
     create_writer,
 )
-from tests.world.test_meshes import get_corners, load_mesh, write_mesh
+from testbed.world.recording.bag_writer import BagWriter
+from testbed.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.mesh_import.files import read_mesh_file
-
-TO_Y_UP = Rotation.from_matrix([[0, -1, 0], [0, 0, 1], [-1, 0, 0]])
-TIMES_S = np.arange(40) / 2
-
-
-def assert_has_heights(world, capture):
-    heights_m = world.recording.frames.positions[:, 2]
-    np.testing.assert_allclose(heights_m, capture.positions[:, 2], atol=0.01)
 
 
 def test_open_garage_with_ribs_needs_the_up_axis(tmp_path):

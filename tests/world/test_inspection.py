@@ -7,7 +7,7 @@ import trimesh
 from PIL import Image
 from typer.testing import CliRunner
 
-from tests.world.test_world import SMALL, build_small_world
+from testbed.world.small_worlds import SMALL, build_small_world
 from tilemesh.cli.main import app
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.inspection.checks import check_building, check_mission

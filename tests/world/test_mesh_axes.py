@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from tests.world.mesh_sites import create_boxes, create_storeys
-from tests.world.test_meshes import get_corners, load_mesh, write_mesh
+from testbed.world.houses import get_corners, load_mesh, write_mesh
+from testbed.world.mesh_sites import create_boxes, create_storeys
 from tilemesh.scenario.errors import ScenarioError
 
 

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.test_mesh_formats import (
+from testbed.world.houses import create_house, create_world, write_mesh
+from testbed.world.mesh_files import (
     MTL_TEXT,
     OBJ_TEXT,
     ORANGE,
@@ -20,7 +21,6 @@ from tests.world.test_mesh_formats import (
     measure_area,
     read_content,
 )
-from tests.world.test_meshes import create_house, create_world, write_mesh
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world import host_limits

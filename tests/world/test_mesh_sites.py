@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from tests.world.mesh_sites import (
+from testbed.world.mesh_sites import (
     create_boxes,
     create_climbing_tunnel,
     create_house_with_basement,
@@ -13,7 +13,7 @@ from tests.world.mesh_sites import (
     create_triangle,
     create_walls,
 )
-from tests.world.test_meshes import load_mesh, write_mesh
+from testbed.world.site_loading import load_site
 from tilemesh.world.planning.free_space import FreeSpace
 
 PILES = [(x, y, -8, x + 0.4, y + 0.4, -0.3) for x in (0, 11.6) for y in (0, 7.6)]
@@ -53,10 +53,6 @@ SITES = {
     ),
     "no-ceiling": (create_walls(0, 2.7) + create_boxes((0, 0, -0.2, 12, 8, 0)), [0]),
 }
-
-
-def load_site(tmp_path, mesh, **keys):
-    return load_mesh(write_mesh(tmp_path / "site.obj", mesh), **keys)
 
 
 @pytest.mark.parametrize("name", SITES)

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 import trimesh
 
-from tests.world.mesh_corpus import KINDS, create_building, cut_openings
-from tests.world.mesh_sites import create_boxes, create_storeys, create_walls
-from tests.world.test_meshes import get_corners, load_mesh, write_mesh
+from testbed.world.houses import get_corners, load_mesh, write_mesh
+from testbed.world.mesh_corpus import KINDS, create_building, cut_openings
+from testbed.world.mesh_sites import create_boxes, create_storeys, create_walls
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP

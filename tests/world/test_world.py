@@ -3,21 +3,12 @@ import multiprocessing
 import numpy as np
 import pytest
 
+from testbed.world.small_worlds import build_small_world
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
-from tilemesh.world.world import build_world, create_grid, load_building
+from tilemesh.world.world import create_grid, load_building
 
-SMALL = [
-    "building={floors=2, width_m=12, depth_m=14}",
-    "swarm.drones=10",
-    "sensor={width=8, height=6}",
-    "duration_s=60",
-]
 SCOUT_ID = 10
-
-
-def build_small_world(*overrides):
-    return build_world(load_scenario("demo", [*SMALL, *overrides]))
 
 
 def summarize_frame(frame):

@@ -5,10 +5,10 @@ from contextlib import suppress
 import numpy as np
 from scipy.spatial.transform import Rotation
 
-from tests.world.mesh_sites import create_boxes
-from tests.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
-from tests.world.test_input_regressions import TIMES_S, assert_has_heights
-from tests.world.test_meshes import get_corners, load_mesh, write_mesh
+from testbed.world.axes import TIMES_S, assert_has_heights
+from testbed.world.houses import get_corners, load_mesh, write_mesh
+from testbed.world.mesh_sites import create_boxes
+from testbed.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
 from tilemesh.scenario.errors import ScenarioError
 
 

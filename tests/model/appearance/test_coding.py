@@ -3,8 +3,8 @@ import tracemalloc
 import numpy as np
 import pytest
 
-from tests.model.appearance.patterns import MODEL
-from tests.model.scenes import create_random_codes
+from testbed.model.appearance.patterns import MODEL
+from testbed.model.scenes import create_random_codes
 from tilemesh.model.appearance import hash_table
 from tilemesh.model.appearance.blocks import MAX_BLOCKS, list_blocks
 from tilemesh.model.appearance.model import MAX_DELTA_BYTES

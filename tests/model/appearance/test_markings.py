@@ -6,8 +6,8 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.model.appearance.patterns import FLOOR, MODEL, WALL, map_geometry, render_pattern
-from tests.model.scenes import GRID, apply_frames, render_frames
+from testbed.model.appearance.patterns import FLOOR, MODEL, WALL, map_geometry, render_pattern
+from testbed.model.scenes import GRID, apply_frames, render_frames
 from tilemesh.model.appearance.blocks import MAX_STEP
 from tilemesh.model.appearance.selection import find_markings
 from tilemesh.model.sampling.sample_store import SampleStore

@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 import pytest
 
-from tests.model.appearance.patterns import (
+from testbed.model.appearance.patterns import (
     CLOSE_POSITIONS,
     FLOOR,
     MODEL,
@@ -17,7 +17,7 @@ from tests.model.appearance.patterns import (
     train_features,
     write_features,
 )
-from tests.model.scenes import apply_frames, create_floor, create_wall, render_frames
+from testbed.model.scenes import apply_frames, create_floor, create_wall, render_frames
 from tilemesh.model.appearance.hash_table import read_table
 from tilemesh.model.appearance.layout import LEVEL_STARTS
 from tilemesh.model.field.layout import CELL_COUNT

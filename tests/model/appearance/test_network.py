@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.model.appearance.patterns import (
+from testbed.model.appearance.patterns import (
     CLOSE_POSITIONS,
     FLOOR,
     MODEL,
@@ -14,7 +14,7 @@ from tests.model.appearance.patterns import (
     train_features,
     write_features,
 )
-from tests.model.scenes import GRID, apply_frames, render_frames
+from testbed.model.scenes import GRID, apply_frames, render_frames
 from tilemesh.model.appearance import restoration
 from tilemesh.model.appearance.blocks import Appearance, create_blocks, list_blocks
 from tilemesh.model.appearance.layout import FIRST_TEXEL_NODE, NODE_COUNT, find_adjacent_blocks

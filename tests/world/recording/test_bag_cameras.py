@@ -6,8 +6,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import (
+from testbed.world.recording.bag_writer import BagWriter
+from testbed.world.recording.captures import (
     ROOM,
     assert_shows_room,
     collect_scout_points,

@@ -7,8 +7,8 @@ from contextlib import closing
 
 import pytest
 
-from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import assert_shows_room, open_world, render_lap
+from testbed.world.recording.bag_writer import BagWriter
+from testbed.world.recording.captures import assert_shows_room, open_world, render_lap
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.recording.ros.storage import StorageFile
 

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.recording.captures import OPTICAL_AXES, open_world
-from tests.world.recording.test_bag_frames import (
+from testbed.world.recording.bag_flights import (
     IDENTITY,
     assert_has_poses,
     create_flight,
     create_writer,
 )
+from testbed.world.recording.captures import OPTICAL_AXES, open_world
 from tilemesh.scenario.errors import ScenarioError
 
 

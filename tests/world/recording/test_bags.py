@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import (
+from testbed.world.recording.bag_writer import BagWriter
+from testbed.world.recording.captures import (
     OPTICAL_AXES,
     assert_shows_room,
     collect_scout_points,

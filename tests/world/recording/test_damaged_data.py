@@ -7,14 +7,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import (
+from testbed.world.recording.bag_poses import read_inferred_keys, write_flight
+from testbed.world.recording.bag_writer import BagWriter
+from testbed.world.recording.captures import (
     open_world,
     render_capture,
     render_lap,
     write_tum,
 )
-from tests.world.recording.test_bag_poses import read_inferred_keys, write_flight
 
 LAP = render_lap()
 

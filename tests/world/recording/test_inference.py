@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.recording.captures import (
+from testbed.world.recording.captures import (
     OPTICAL_AXES,
     ROOM,
     assert_shows_room,

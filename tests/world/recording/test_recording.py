@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 from PIL import Image
 
-from tests.sample_data import get_sample_path
-from tests.world.recording.captures import open_world
-from tests.world.recording.tum_directory import BUILDING, write_recording
+from testbed.sample_data import get_sample_path
+from testbed.world.recording.captures import open_world
+from testbed.world.recording.tum_directory import BUILDING, write_recording
 from tilemesh.api import evaluate_mission, run_mission
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError

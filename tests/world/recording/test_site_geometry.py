@@ -9,10 +9,12 @@ from PIL import Image
 from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
-from tests.evaluation.maps import create_updates
-from tests.world.mesh_sites import create_boxes
-from tests.world.recording.capture_corpus import MOTIONS, render_flight
-from tests.world.recording.captures import (
+from testbed.evaluation.maps import create_updates
+from testbed.world.axes import TO_Y_UP, assert_has_heights
+from testbed.world.mesh_sites import create_boxes
+from testbed.world.recording.bag_flights import IDENTITY, create_flight, create_writer
+from testbed.world.recording.capture_corpus import MOTIONS, render_flight
+from testbed.world.recording.captures import (
     INTRINSICS,
     OPTICAL_AXES,
     ROOM,
@@ -22,8 +24,6 @@ from tests.world.recording.captures import (
     render_lap,
     write_tum,
 )
-from tests.world.recording.test_bag_frames import IDENTITY, create_flight, create_writer
-from tests.world.test_input_regressions import TO_Y_UP, assert_has_heights
 from tilemesh.evaluation.scoring import Scorer
 from tilemesh.graphics.pinhole import compute_pixel_rays
 from tilemesh.graphics.raycast import MeshRayCaster

@@ -7,16 +7,16 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.recording.bag_writer import BagWriter
-from tests.world.recording.captures import (
+from testbed.world.houses import create_house, create_world, write_mesh
+from testbed.world.recording.bag_writer import BagWriter
+from testbed.world.recording.captures import (
     ROOM,
     create_scenario,
     render_capture,
     render_lap,
     write_tum,
 )
-from tests.world.test_inferred_inputs import compute_camera_poses
-from tests.world.test_meshes import create_house, create_world, write_mesh
+from testbed.world.recording.walks import compute_camera_poses
 from tilemesh import api
 from tilemesh.viewer.exports import export_map
 

@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
-from tests.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
-from tests.world.recording.test_bag_poses import compute_body_poses, read_inferred_keys
+from testbed.world.recording.bag_poses import compute_body_poses, read_inferred_keys
+from testbed.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
 
 
 def compute_camera_poses(times_s):

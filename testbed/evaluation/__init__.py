@@ -1,0 +1,1 @@
+"""Maps, missions and histories for tests of the scoring and the audit."""

@@ -1,0 +1,1 @@
+"""The seeded fault search over small missions."""

@@ -1,0 +1,1 @@
+"""A checker of client histories that uses no code of Tilemesh."""

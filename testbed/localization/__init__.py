@@ -1,0 +1,1 @@
+"""Buildings and flights for tests of the localizer."""

@@ -1,0 +1,1 @@
+"""Missions with faults, and their measurements."""

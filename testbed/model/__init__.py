@@ -1,0 +1,1 @@
+"""Scenes for tests of the scene model."""

@@ -1,0 +1,1 @@
+"""Colour patterns for tests of the appearance model."""

@@ -1,0 +1,1 @@
+"""A small swarm of real nodes in virtual time."""

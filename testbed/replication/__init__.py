@@ -1,0 +1,1 @@
+"""A cluster of replication services in virtual time, and the searches that run on it."""

@@ -1,0 +1,1 @@
+"""Fakes and hosts for tests of the runtime."""

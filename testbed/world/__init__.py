@@ -1,0 +1,1 @@
+"""Meshes and sites for tests of the simulated world."""
