@@ -1,6 +1,6 @@
 """Air time of RaptorQ erasure coding on one hop, to compare with the mesh's retransmission.
 
-Rejected; see journal/mesh-link-layer.md. Needs `pip install raptorq`.
+Rejected; see journal/network/decisions/mesh-link-layer.md. Needs `pip install raptorq`.
 Usage: python -m experiments.erasure_coding
 
 Each message is one block. The sender transmits a round of symbols sized for the expected loss,

@@ -1,4 +1,4 @@
-"""Rejected design: one signed distance field per tile. See journal/scene-model.md.
+"""Rejected design: one signed distance field per tile. See journal/model/decisions/scene-model.md.
 
 This gives it every advantage: a dense 0.25 m grid with no hash collisions, no quantization and no
 tiles, fused centrally from all frames. Surfaces thinner than a voxel still cancel when they are

@@ -32,7 +32,7 @@ _MAX_SOURCE_COST: Final = 2.25
 
 
 class AveragingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """journal/alternatives.md has the measurements behind the defaults."""
+    """journal/measurement/decisions/alternatives.md has the measurements behind the defaults."""
 
     first_round_share: Annotated[float, Meta(ge=0)] = 0.87
     """The first round starts at this share of the time by which all scouts have swept."""

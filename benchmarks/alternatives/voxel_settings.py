@@ -1,4 +1,5 @@
-"""The parameters of voxel streaming. journal/alternatives.md has the measurements behind them."""
+"""The parameters of voxel streaming. journal/measurement/decisions/alternatives.md has the
+measurements behind them."""
 
 from typing import Annotated, Literal
 

@@ -68,7 +68,8 @@ BUILDINGS = {
     "tilted_hall": partial(raise_mesh, create_hall, lambda x, y: 0.02 * x + 0.01 * y),
     "fanned_hall": partial(shear_mesh, create_hall, lambda x, y: x * y / 150),
 }
-"""The buildings on which the filter was tuned; see journal/bends-and-slopes.md."""
+"""The buildings on which the filter was tuned; see
+journal/localization/decisions/bends-and-slopes.md."""
 
 HELD_OUT_BUILDINGS = {
     "s_bend": partial(bend_mesh, create_corridor, lambda x: 0.3 * np.sin(x / 9)),

@@ -63,7 +63,8 @@ def test_one_scout_finds_and_passes_a_door(door_x):
     ("name", "max_collision_count"), [("railing", 0), ("rebar", 1), ("cables", 0)]
 )
 def test_scouts_cross_a_hall_with_thin_obstacles(tmp_path, name, max_collision_count):
-    """A drone can hit a single bar before it has seen any; see journal/restored-node-tests.md."""
+    """A drone can hit a single bar before it has seen any; see
+    journal/testing/decisions/restored-node-tests.md."""
     swarm = Swarm(build_world(SITES[name](101).load_scenario(tmp_path)))
     fly_until(swarm, lambda: swarm.t >= 40, 40, max_collision_count)
     assert max(c.position[0] for node in swarm.list_drones() for c in node.captures) > 15

@@ -1,4 +1,4 @@
-"""Pose errors that remain; see journal/pose-errors-that-remain.md."""
+"""Pose errors that remain; see journal/localization/bugs/pose-errors-that-remain.md."""
 
 import numpy as np
 import pytest

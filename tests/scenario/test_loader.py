@@ -143,7 +143,7 @@ def test_paths_are_relative_to_the_file_or_to_the_working_directory(tmp_path, mo
 
 
 def test_switches_name_journal_entries_that_exist():
-    entries = re.findall(r"journal/[\w-]+\.md", Path(schema.__file__).read_text())
+    entries = re.findall(r"journal/[\w/-]+\.md", Path(schema.__file__).read_text())
     assert entries
     assert [entry for entry in entries if not (Path(__file__).parents[2] / entry).is_file()] == []
 

@@ -1,7 +1,7 @@
 """Measures an error of the yaw from the azimuths of walls that two frames both see.
 
 A small turn moves few points out of their surface, but it rotates every wall. Both frames see the
-same part of the wall, so it may be bent. See journal/small-turns.md.
+same part of the wall, so it may be bent. See journal/localization/decisions/small-turns.md.
 """
 
 import math

@@ -43,7 +43,8 @@ def search_paths(
     `penalties` is the extra cost of entering each node, in moves.
     Returns that goal or -1, and each node's predecessor: itself for a source, -1 if unreached.
     No move costs less than COST_PER_MOVE, so a queue of buckets of that width is exact. The loop
-    calls no function that takes an array, which would multiply its time (journal/viewer-routes.md).
+    calls no function that takes an array, which would multiply its time
+    (journal/tablet/decisions/viewer-routes.md).
     """
     _, row_count, layer_count = graph.sizes.shape
     strides = np.array([(dx * row_count + dy) * layer_count for dx, dy in MOVES])

@@ -121,7 +121,7 @@ class GroundTruth:
 
     def _find_sufficient_time(self, points: PointSet, seen: SeenTimes) -> float | None:
         # Among thinned points, this radius stands for the tolerance among all returns; see
-        # journal/scoring.md.
+        # journal/measurement/decisions/scoring.md.
         seen_s = points.find_first_seen(self.reference.positions, THINNING_M, seen.points_s)
         bounds_s = []
         for group in range(len(self.zones.floor_groups)):

@@ -36,7 +36,8 @@ COPY_OPERATIONS: Final = 4
 
 _MAX_SAMPLE_WEIGHT: Final = 7
 _HALF_WEIGHT_TEXELS: Final = 5
-"""Of a footprint. Steeper weights discard too much; see journal/appearance-redesign.md."""
+"""Of a footprint. Steeper weights discard too much; see
+journal/model/decisions/appearance-redesign.md."""
 _SAMPLE_LIMIT: Final = 12
 _AXIS_BITS: Final = 6
 _SIDE_BITS: Final = 6

@@ -48,7 +48,7 @@ NOVELTY_SHARES: Final = np.array([1, 0.4, 0, 0, 0])
 """The share of a patch's area that counts as new surface, by class."""
 
 CLASSIFY_OPERATIONS: Final = 400
-"""Per patch, at three instructions an operation; see journal/evidence-age.md."""
+"""Per patch, at three instructions an operation; see journal/model/decisions/evidence-age.md."""
 CLASSIFY_SETUP_OPERATIONS: Final = 12 * SITE_COUNT
 
 _UNKNOWN_DISTANCE_TOLERANCE: Final = 64

@@ -26,7 +26,8 @@ _FULL_QUEUE_MEMORY_BYTES: Final = 1_400_000
 
 
 def estimate_min_memory_bytes(scout_count: int) -> int:
-    """Return the need with empty caches and a full radio (journal/replica-damage.md)."""
+    """Return the need with empty caches and a full radio
+    (journal/replication/decisions/replica-damage.md)."""
     return min(_MIN_MEMORY_BYTES + _MEMORY_BYTES_PER_SCOUT * scout_count, _FULL_QUEUE_MEMORY_BYTES)
 
 

@@ -16,7 +16,7 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import PendingTile
 
 _NEW_SHARES: Final = (1.0, 0.5, 0.15, 0.04)
-"""By `CoverageLevel`; see journal/send-less.md."""
+"""By `CoverageLevel`; see journal/nodes/decisions/send-less.md."""
 _CONTRADICTION_FACTOR: Final = 4.0
 """A wrong map is worse than an incomplete one."""
 _SHARD_BYTES: Final = 100

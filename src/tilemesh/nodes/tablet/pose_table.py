@@ -2,7 +2,7 @@
 
 A delta's radius holds only if the odometry drifts, which its writer may never find out. So the
 radii of all deltas count until the scouts' summed evidence rules drift out, and again once any
-scout has found drift. See journal/radius-hidden-until-drift-was-proven.md.
+scout has found drift. See journal/nodes/bugs/radius-hidden-until-drift-was-proven.md.
 """
 
 from typing import Final

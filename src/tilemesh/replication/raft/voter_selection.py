@@ -1,6 +1,7 @@
 """Which nodes a configuration names as voters, and which as reserves.
 
-No choice here affects safety. See journal/outage-shrank-the-voters.md for the alternatives.
+No choice here affects safety. See journal/replication/bugs/outage-shrank-the-voters.md for the
+alternatives.
 """
 
 from collections import Counter

@@ -1,7 +1,7 @@
 """Divides the map's triangles, so that vertex colours can hold its texture.
 
 Each triangle becomes n * n similar ones. trimesh's `subdivide_to_size` only halves edges, and is
-too slow for a whole map; see journal/textured-views.md.
+too slow for a whole map; see journal/tablet/decisions/textured-views.md.
 """
 
 from functools import cache

@@ -1,8 +1,8 @@
 """The parts of each mesh format that trimesh ignores or misreads.
 
 A file is rewritten into an equivalent one that trimesh reads correctly. Where that is impossible,
-a ValueError names the feature, so that no geometry is silently lost. journal/mesh-loading.md lists
-the cases.
+a ValueError names the feature, so that no geometry is silently lost.
+journal/world/decisions/mesh-loading.md lists the cases.
 """
 
 import re

@@ -2,7 +2,7 @@
 
 Both are fitted so that the points of one frame lie on the surface of a later one. The fit replaces
 what the recording declares only if it explains the frames clearly better.
-See journal/bag-faults.md.
+See journal/world/decisions/bag-faults.md.
 """
 
 from collections.abc import Iterator

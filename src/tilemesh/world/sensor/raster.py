@@ -2,8 +2,8 @@
 
 All rays of a frame share their origin, so whether a ray hits a triangle, and its inverse depth,
 are linear in the pixel coordinates. The result equals `RayCaster.cast` on the same rays, at a
-fraction of its cost (journal/sensor-rendering.md). Edges are inclusive, so two triangles that
-share an edge leave no gap.
+fraction of its cost (journal/world/decisions/sensor-rendering.md). Edges are inclusive, so two
+triangles that share an edge leave no gap.
 """
 
 import math

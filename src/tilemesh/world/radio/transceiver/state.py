@@ -132,7 +132,8 @@ EVENT: Final = np.dtype(
 
 
 class Tuning(NamedTuple):
-    """Times are in full frames' air times. journal/transceiver.md has the search for the values."""
+    """Times are in full frames' air times. journal/network/decisions/transceiver.md has the search
+    for the values."""
 
     backlog_target: float = 3.0
     """Without the shared channel: the backlog at which a receiver grants no further turn."""

@@ -84,7 +84,7 @@ export class Renderer {
   #mask = null;
 
   constructor(canvas) {
-    // Multisampling is slow without a GPU (journal/viewer-architecture.md).
+    // Multisampling is slow without a GPU (journal/tablet/decisions/viewer-architecture.md).
     const gl = canvas.getContext("webgl2", { alpha: false, antialias: false });
     if (!gl) throw new Error("this browser has no WebGL2");
     this.#gl = gl;

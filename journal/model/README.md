@@ -1,0 +1,34 @@
+# Model
+
+Tiles, sampling, merging, coding and appearance.
+
+## Decisions
+
+| Entry | Decision |
+|---|---|
+| [scene-model](decisions/scene-model.md) | Keep one distance per facing direction, since a single signed field loses thin surfaces |
+| [appearance](decisions/appearance.md) | Train as many features as texels, and send only blocks that pay for their bits |
+| [appearance-redesign](decisions/appearance-redesign.md) | Keep colour samples in 3D; send markings first, and the rest once the map stops growing |
+| [unlearning](decisions/unlearning.md) | Count rays against surface on the scout, and send only the retractions |
+| [evidence-age](decisions/evidence-age.md) | Order evidence by its observation time, not by its arrival |
+| [decoder](decisions/decoder.md) | Run the MLP only where a surface is extracted, to undo quantization and noise |
+| [codecs](decisions/codecs.md) | Code views and deltas with a range coder and a learned context network |
+| [merge-rule](decisions/merge-rule.md) | Train on a fetched base, and merge with that base as a prior |
+
+## Bugs
+
+| Entry | Bug |
+|---|---|
+| [barriers-were-erased](bugs/barriers-were-erased.md) | Grilles and guard rails were mapped and then erased |
+| [blank-base-kept-removed-walls](bugs/blank-base-kept-removed-walls.md) | With a blank base, removed walls stayed |
+| [concurrent-deltas-closed-small-holes](bugs/concurrent-deltas-closed-small-holes.md) | New holes stayed closed after concurrent writes, flat frames, late reads or on a blank base |
+| [deck-seen-edge-on-stayed](bugs/deck-seen-edge-on-stayed.md) | A fallen deck stayed if it was seen through only at a flat angle |
+| [fallen-floor-stayed-walkable](bugs/fallen-floor-stayed-walkable.md) | Floor that fell during a dropout stayed walkable |
+| [fallen-slab-counted-as-the-floor](bugs/fallen-slab-counted-as-the-floor.md) | A slab of up to about 0.25 m that falls on mapped floor is not mapped (open) |
+| [fine-gratings-read-as-holes](bugs/fine-gratings-read-as-holes.md) | A walkable steel grating reads as a hole (open) |
+| [full-tile-dropped-surface](bugs/full-tile-dropped-surface.md) | A full tile dropped acknowledged surface |
+| [late-retraction-stopped-replicas](bugs/late-retraction-stopped-replicas.md) | A valid delta with a late retraction raised an error in each replica that applied it |
+| [merged-view-and-backlog-lose-rubble](bugs/merged-view-and-backlog-lose-rubble.md) | After a recovery, a merged view and a backlog removed each other's rubble |
+| [open-grids-became-floor](bugs/open-grids-became-floor.md) | Holes under an open grid of bars became floor |
+| [single-patch-hole-stayed-closed](bugs/single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |
+| [small-fallen-deck-counted-as-an-obstacle](bugs/small-fallen-deck-counted-as-an-obstacle.md) | After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop (partly open) |

@@ -1,0 +1,26 @@
+# Network
+
+Links, medium access and routes.
+
+## Decisions
+
+| Entry | Decision |
+|---|---|
+| [mesh-link-layer](decisions/mesh-link-layer.md) | Use selective repeat on each hop instead of erasure coding |
+| [mesh-congestion](decisions/mesh-congestion.md) | Let the receiver advertise a rate, since loss says nothing about congestion |
+| [mesh-routing](decisions/mesh-routing.md) | Route on the planned graph, and carry failed links in the packet (replaced) |
+| [mesh-discovery](decisions/mesh-discovery.md) | Learn a loop-free distance vector from beacons, and let packets take detours |
+| [medium-access](decisions/medium-access.md) | Let short frames contend, and receivers poll for the rest (replaced) |
+| [field-contention](decisions/field-contention.md) | Gossip and write less often on crowded channels (replaced) |
+| [transceiver](decisions/transceiver.md) | Let a transceiver acknowledge and retry, so that node code has no sub-millisecond deadline |
+| [shared-air](decisions/shared-air.md) | Run the whole air on one host, which the others reach over TCP |
+
+## Bugs
+
+| Entry | Bug |
+|---|---|
+| [false-link-acknowledgements](bugs/false-link-acknowledgements.md) | A false link acknowledgement dropped a message |
+| [fast-radio-delivers-nothing](bugs/fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
+| [loss-estimate-ignored-failures](bugs/loss-estimate-ignored-failures.md) | A link's loss estimate ignored failed frames |
+| [replayed-beacons](bugs/replayed-beacons.md) | A recorded beacon created a route to a destroyed relay |
+| [tests-looser-than-first-release](bugs/tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |

@@ -1,0 +1,22 @@
+# Testing
+
+Fault searches, checkers and CI.
+
+## Decisions
+
+| Entry | Decision |
+|---|---|
+| [audit](decisions/audit.md) | Replay the logs with a separate apply rule, from files alone |
+| [fault-search](decisions/fault-search.md) | Draw faults from narrow mixes, and check each acknowledgement when it is sent |
+| [independent-check](decisions/independent-check.md) | Check the promises with code that shares nothing with the implementation |
+| [field-faults](decisions/field-faults.md) | Search for faults while drones explore on shared channels, and always require progress |
+| [transceiver-check](decisions/transceiver-check.md) | Derive the radio's rules from a record of every frame |
+| [restored-network-tests](decisions/restored-network-tests.md) | The mesh's weakened tests, and the faults that restoring them found |
+| [restored-replication-tests](decisions/restored-replication-tests.md) | The same for replication |
+| [restored-node-tests](decisions/restored-node-tests.md) | The same for the nodes |
+
+## Bugs
+
+| Entry | Bug |
+|---|---|
+| [checker-blind-spots](bugs/checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
