@@ -15,8 +15,8 @@ import numpy as np
 from tilemesh.localization.localizer import Localizer
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import load_building, plan_world
 

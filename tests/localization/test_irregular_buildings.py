@@ -9,8 +9,8 @@ from testbed.localization.planned_flights import create_world
 from testbed.pose_errors import measure_coverage
 from tilemesh.localization.consistency import POINT_DTYPE
 from tilemesh.localization.relocalization import search_shift
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
 from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.runtime.simulator.simulator import simulate
 
 

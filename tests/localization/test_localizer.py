@@ -9,7 +9,7 @@ import pytest
 from testbed.localization.flights import DRIFT, build_flight_world, displace_scout, fly_scouts
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.localization.localizer import Localizer
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone
 

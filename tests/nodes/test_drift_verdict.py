@@ -3,7 +3,7 @@
 import pytest
 
 from testbed.localization.flights import DRIFT, FULL_SENSOR
-from tilemesh.nodes.feed_messages import PoseReport, PoseState
+from tilemesh.nodes.pose_messages import PoseReport, PoseState
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.pose_error import PoseError
 

@@ -9,7 +9,7 @@ from testbed.localization.flights import FULL_SENSOR, displace_scout, fly_scouts
 from testbed.nodes.poses import get_pose_status, list_write_times
 from tilemesh.api import load_scenario
 from tilemesh.localization.localizer import Localizer
-from tilemesh.nodes.feed_messages import PoseReport, PoseState
+from tilemesh.nodes.pose_messages import PoseReport, PoseState
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.world.world import build_world
 

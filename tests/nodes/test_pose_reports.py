@@ -7,7 +7,7 @@ import pytest
 
 from testbed.localization.flights import FULL_SENSOR, displace_scout
 from testbed.nodes.poses import get_pose_status, list_write_times
-from tilemesh.nodes.feed_messages import PoseAck, PoseReport, PoseState
+from tilemesh.nodes.pose_messages import PoseAck, PoseReport, PoseState
 from tilemesh.protocol.mission import TABLET_ID
 
 

@@ -15,7 +15,8 @@ from testbed.viewer.freshness import (
     restart_out_of_range,
     send_request,
 )
-from tilemesh.nodes.feed_messages import FeedStatus, FeedViews, PoseReport
+from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
+from tilemesh.nodes.pose_messages import PoseReport
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID

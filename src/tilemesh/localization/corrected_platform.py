@@ -10,6 +10,7 @@ from tilemesh.localization.localizer import Localizer
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Disk, FlightState, Platform, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.pose_error import PoseState
 
 _MAX_DISTANCE_M: Final = 1e5
 """From the entrance. A position beyond it is a tracker's error value."""
@@ -38,6 +39,15 @@ class CorrectedPlatform:
     @property
     def nbytes(self) -> int:
         return self.localizer.nbytes if self.localizer else 0
+
+    @property
+    def pose_state(self) -> PoseState:
+        """A drone that has had no frame yet has nothing to verify."""
+        if self.localizer is None:
+            return PoseState.VERIFIED
+        if self.localizer.is_lost:
+            return PoseState.LOST
+        return PoseState.VERIFIED if self.localizer.is_verified else PoseState.UNVERIFIED
 
     def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
         """Also renews the waypoint, whose odometry coordinates move with the correction.

@@ -1,11 +1,12 @@
 """Messages of the tablet's feed, which replicas push under a subscription per shard."""
 
 from collections.abc import Iterable
-from enum import IntEnum, IntFlag
+from enum import IntFlag
 from typing import Annotated, Final
 
 import msgspec
 
+from tilemesh.nodes.pose_messages import PoseAck as PoseAck
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
 from tilemesh.protocol.mission import MissionPlan
 
@@ -92,6 +93,9 @@ class DroneFlag(IntFlag):
     """A relay has changed its floor since it heard the drone, or forwarded this in transit."""
     URGENT = 512
     """A scout on a task has just reached this floor, so its gateway reports at once."""
+    POSE_UNVERIFIED = 1024
+    POSE_LOST = 2048
+    """A scout's `PoseState`, unless it is verified."""
 
 
 class DroneState(Message, frozen=True, tag=21):
@@ -122,34 +126,6 @@ class PositionBatch(Message, frozen=True, tag=20):
     """The relay that made each report, and how long relays have held it, in `REPORT_AGE_UNIT_S`."""
 
 
-class PoseState(IntEnum):
-    EXACT = 0
-    """Withdraws the uncertainties that the scout has reported."""
-    DRIFTING = 1
-    LOST = 2
-    RESTARTED = 3
-    """Asks whether the scout was lost before its restart."""
-
-
-class PoseReport(Message, frozen=True, tag=22):
-    sequence: Unsigned
-    state: PoseState
-    uncertainties: tuple[tuple[Unsigned, Annotated[int, msgspec.Meta(ge=0, le=255)]], ...]
-    """Each written tile, and the scout's position uncertainty in `UNCERTAINTY_UNIT_M`."""
-    is_displaced: bool = False
-    """The odometry is wrong without a correction that a restart would forget."""
-    drift_evidence: Annotated[int, msgspec.Meta(ge=-127, le=127)] = 0
-    """The log-likelihood ratio of drift against none, in `DRIFT_EVIDENCE_UNIT`."""
-
-
-class PoseAck(Message, frozen=True, tag=23):
-    sequence: Unsigned
-    was_lost: bool | None = None
-    """The answer to `PoseState.RESTARTED`, or None if the scout `is_displaced`."""
-    is_swarm_drifting: bool | None = None
-    """None while the `drift_evidence` of all scouts does not decide."""
-
-
 def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:
     """Return the bytes of one priority that a shard's feed may have unacknowledged."""
     return _IN_FLIGHT_S * plan.radio.bytes_per_s / shard_count
@@ -167,10 +143,6 @@ _VIEW_HEADER_BYTES: Final = 12
 """The typical size of a `CodedView` without its data."""
 POSITION_UNIT_M: Final = 0.5
 REPORT_AGE_UNIT_S: Final = 0.1
-DRIFT_EVIDENCE_UNIT: Final = 0.1
-UNCERTAINTY_UNIT_M: Final = 0.05
-BASE_UNCERTAINTY_M: Final = 0.15
-"""The accuracy of a map from exact poses. A smaller uncertainty is not reported."""
 FEED_MESSAGE_TYPES: Final = (
     Subscribe,
     FeedAck,
@@ -178,6 +150,4 @@ FEED_MESSAGE_TYPES: Final = (
     FeedStatus,
     DroneState,
     PositionBatch,
-    PoseReport,
-    PoseAck,
 )

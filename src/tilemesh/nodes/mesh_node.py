@@ -17,6 +17,7 @@ from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
+from tilemesh.nodes.pose_messages import PoseAck, PoseReport
 from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
@@ -35,6 +36,8 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             *MESSAGE_TYPES,
             AppearancePermit,
             *FEED_MESSAGE_TYPES,
+            PoseReport,
+            PoseAck,
             *REVALIDATION_MESSAGE_TYPES,
             Coverage,
             *NAVIGATION_MESSAGE_TYPES,

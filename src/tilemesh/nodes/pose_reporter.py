@@ -15,18 +15,11 @@ from scipy.special import logit
 from tilemesh.localization.drift_estimator import PRIOR_DRIFT_PROBABILITY
 from tilemesh.localization.localizer import EXACT_PROBABILITY, MIN_RESTART_FLOWN_S, Localizer
 from tilemesh.model.field.views import TileView
-from tilemesh.nodes.feed_messages import (
-    BASE_UNCERTAINTY_M,
-    DRIFT_EVIDENCE_UNIT,
-    UNCERTAINTY_UNIT_M,
-    PoseAck,
-    PoseReport,
-    PoseState,
-)
 from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.pose_messages import DRIFT_EVIDENCE_UNIT, PoseAck, PoseReport, PoseState
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.protocol.pose_error import PoseError
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M, UNCERTAINTY_UNIT_M, PoseError
 
 _INTERVAL_S: Final = 10.0
 _CHANGE_INTERVAL_S: Final = 4.0

@@ -26,6 +26,7 @@ from tilemesh.protocol.flight_report import encode_flight_report
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, TrafficClass
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.pose_error import PoseState
 
 if TYPE_CHECKING:
     from tilemesh.nodes.mesh_node import NodeContext
@@ -235,4 +236,7 @@ class PositionReporter:
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
         code = encode_flight_report(platform.get_flight_state())
         code |= DroneFlag.IMPAIRED * self.is_impaired(now)
+        if self._context.node_id in self._context.plan.scout_ids:
+            code |= DroneFlag.POSE_UNVERIFIED * (platform.pose_state is PoseState.UNVERIFIED)
+            code |= DroneFlag.POSE_LOST * (platform.pose_state is PoseState.LOST)
         return DroneState(x, y, z, code, self.find_backlog_box(now))

@@ -17,6 +17,7 @@ FRAME_OVERHEAD_BYTES: Final = 16
 """Air time that every frame costs in addition to its length."""
 
 Role = Literal["tablet", "replica", "scout"]
+OdometryKind = Literal["exact", "drifting", "unknown"]
 
 
 class RadioSpec(msgspec.Struct, frozen=True):
@@ -46,6 +47,8 @@ class NavigationSpec(msgspec.Struct, frozen=True):
     """In an exploring swarm, the scouts with the highest ids that fly fixed routes instead."""
     has_continuous_poses: bool = True
     """False for a recording, whose consecutive frames may be any distance apart."""
+    odometry: OdometryKind = "unknown"
+    """As the operator declares it. Only exact odometry gives the map no error radii."""
 
 
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):

@@ -1,8 +1,22 @@
 """The pose error of a delta's writer, which the tile's state keeps with the surface."""
 
+from enum import IntEnum
 from typing import Final, NamedTuple
 
 POSE_ERROR_BYTES: Final = 2
+UNCERTAINTY_UNIT_M: Final = 0.05
+BASE_UNCERTAINTY_M: Final = 0.15
+"""The accuracy of a map from exact poses. A smaller uncertainty is not reported."""
+
+
+class PoseState(IntEnum):
+    """A scout writes only what it has seen from a verified pose."""
+
+    VERIFIED = 0
+    UNVERIFIED = 1
+    """The odometry has had a discontinuity, or the launch position was not surveyed."""
+    LOST = 2
+    """Unverified, and the frames contradict each other or the map."""
 
 
 class PoseError(NamedTuple):

@@ -10,7 +10,7 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta
 
-from tilemesh.protocol.mission import NavigationSpec, RadioSpec
+from tilemesh.protocol.mission import NavigationSpec, OdometryKind, RadioSpec
 
 MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
@@ -158,6 +158,8 @@ class SensorSection(Section, frozen=True):
     """Sigma per square root of a second of a random walk in each scout's position estimate. Off
     by default, since the figures assume known poses; set it to model odometry without loop
     closure. See journal/harder-physics.md."""
+    odometry: OdometryKind | None = None
+    """What the nodes are told. None: see `Scenario.declared_odometry`."""
 
     @property
     def has_drift(self) -> bool:
@@ -255,3 +257,12 @@ class Scenario(Section, frozen=True):
     model: ModelSection = ModelSection()
     replication: ReplicationSection = ReplicationSection()
     faults: tuple[Fault, ...] = ()
+
+    @property
+    def declared_odometry(self) -> OdometryKind:
+        """A simulated sensor declares what it configures. A real one is unknown without the key."""
+        if self.sensor.odometry:
+            return self.sensor.odometry
+        if self.building.kind in ("site", "recording"):
+            return "unknown"
+        return "drifting" if self.sensor.has_drift else "exact"

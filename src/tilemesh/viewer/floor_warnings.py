@@ -2,7 +2,7 @@
 
 from typing import Final
 
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floors import Floor, list_layer_tiles

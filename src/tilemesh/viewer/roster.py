@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.pose_error import PoseState
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index
 
@@ -23,7 +24,7 @@ class HeardDrone:
     is_revisited: bool
     """A scout has reported from near `position` since this drone fell silent."""
     is_lost: bool
-    """Its frames contradict the map, so it writes nothing."""
+    """Its pose is unverified, so it writes nothing."""
     is_replica: bool
     flight_s: float | None
     """The flight time that it has left, rounded down to 10 s. None if long or not reported."""
@@ -58,7 +59,7 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             report.t,
             snapshot.t - report.t <= layout.silence_timeout_s,
             report.is_revisited,
-            report.name in lost_s,
+            report.pose_state is not PoseState.VERIFIED or report.name in lost_s,
             report.name.startswith("replica"),
             _get_flight_time(report.flight_code),
             report.flight_code is not None

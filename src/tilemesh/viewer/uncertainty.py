@@ -1,7 +1,7 @@
 """How far each part of the map may lie from its true position."""
 
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M, UNCERTAINTY_UNIT_M
 from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M, UNCERTAINTY_UNIT_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 

@@ -108,9 +108,11 @@ class World:
         replica_count = len(self.flight_plan.stations) - 1
         if scenario.swarm.is_exploring:  # The planner adds replicas from its knowledge of the site.
             replica_count = scenario.swarm.requested_replica_count
-        navigation = scenario.swarm.create_navigation_spec()
-        if self.is_recording:
-            navigation = msgspec.structs.replace(navigation, has_continuous_poses=False)
+        navigation = msgspec.structs.replace(
+            scenario.swarm.create_navigation_spec(),
+            has_continuous_poses=not self.is_recording,
+            odometry=scenario.declared_odometry,
+        )
         return MissionPlan(
             key=key,
             grid=self.grid,

@@ -13,9 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.nodes.feed_messages import UNCERTAINTY_UNIT_M
 from tilemesh.nodes.tablet.store import CellChange, ChangedCell, MapLayout
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
+from tilemesh.protocol.pose_error import UNCERTAINTY_UNIT_M
 
 _MIN_COLUMN_COUNT: Final = 8
 _MIN_LIFETIME_S: Final = 5.0

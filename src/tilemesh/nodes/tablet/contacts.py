@@ -15,6 +15,7 @@ from tilemesh.nodes.tablet.store import VISIT_DTYPE, ReportedPosition, SwarmStat
 from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.pose_error import PoseState
 
 _MAX_CLOCK_SKEW_S: Final = 2.0
 """An observation time that is further in the future is from a wrong clock, and is ignored."""
@@ -165,6 +166,7 @@ class ContactTable:
                 is_confirmed,
                 is_impaired and (not is_sensor_off or bool(previous and previous.is_impaired)),
                 box,
+                PoseState(min(code // DroneFlag.POSE_UNVERIFIED, PoseState.LOST)),
             )
             self.unlocated_s.pop(name, None)
             if previous is None:

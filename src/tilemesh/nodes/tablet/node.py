@@ -13,12 +13,11 @@ from tilemesh.nodes.feed_messages import (
     REPORT_AGE_UNIT_S,
     FeedStatus,
     FeedViews,
-    PoseAck,
-    PoseReport,
     PositionBatch,
     count_view_bytes,
 )
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.pose_messages import PoseAck, PoseReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import PriorityRegion, RegionDispatcher, TaskStatus
 from tilemesh.nodes.shard_directory import ShardDirectory

@@ -10,7 +10,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.nodes.feed_messages import DRIFT_EVIDENCE_UNIT, PoseAck, PoseReport, PoseState
+from tilemesh.nodes.pose_messages import DRIFT_EVIDENCE_UNIT, PoseAck, PoseReport, PoseState
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.pose_error import PoseError

@@ -18,6 +18,7 @@ import msgspec
 
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.pose_error import PoseState
 from tilemesh.replication.storage import failures
 from tilemesh.replication.storage.formats import DatabaseFormat
 from tilemesh.replication.storage.owner import OWNER, Owner, write_owner
@@ -92,6 +93,7 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     is_impaired: bool = False
     backlog_box: tuple[int, int] | None = None
     """See `DroneFlag.IMPAIRED` and `DroneState.backlog_box`."""
+    pose_state: PoseState = PoseState.VERIFIED
 
 
 class ShardStall(msgspec.Struct, frozen=True):

@@ -15,7 +15,7 @@ from matplotlib.patches import Patch, Rectangle
 from matplotlib.transforms import ScaledTranslation
 from scipy import ndimage
 
-from tilemesh.nodes.feed_messages import BASE_UNCERTAINTY_M
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.printed_notes import NoteList, format_clock
