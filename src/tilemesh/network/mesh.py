@@ -143,6 +143,29 @@ class Mesh:
     def max_broadcast_bytes(self) -> int:
         return self._context.frame_bytes - beacons.BROADCAST_OVERHEAD_BYTES
 
+    def set_announcement(self, now: float, payload: bytes) -> None:
+        """Have the beacons flood `payload` from this tablet, instead of its earlier ones."""
+        if len(payload) > self.max_announcement_bytes:
+            raise ValueError(
+                f"payload has {len(payload)} bytes; the limit is {self.max_announcement_bytes}"
+            )
+        if self._advertiser.announcements.set_payload(payload):
+            self._advertiser.announce_change()
+
+    def get_announcement(self, tablet_id: int) -> bytes | None:
+        """Return the newest announcement of `tablet_id` that has arrived, however old it is."""
+        return self._advertiser.announcements.get_payload(self._plan.tablet_ids.index(tablet_id))
+
+    @property
+    def max_announcement_bytes(self) -> int:
+        """15, or 8 in the shortest frames."""
+        space = self._context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES - beacons.ROUTE_BYTES
+        return min(beacons.MAX_ANNOUNCEMENT_BYTES, space - beacons.ANNOUNCEMENT_OVERHEAD_BYTES)
+
+    def may_reach(self, destination: int) -> bool:
+        """Return whether a message for `destination` is worth sending."""
+        return self.estimate_cost(destination) < math.inf
+
     def set_relaying(self, now: float, is_relay: bool) -> None:
         """Start or stop offering routes. Packets that still arrive are forwarded."""
         if is_relay != self._advertiser.is_relay:
@@ -470,3 +493,4 @@ class Mesh:
         tables = self._router, self._neighbours, self._vector, self._advertiser.directory
         self._table_bytes = sum(table.get_memory_bytes() for table in tables)
         self._table_bytes += self._advertiser.replay_filter.get_memory_bytes()
+        self._table_bytes += self._advertiser.announcements.get_memory_bytes()

@@ -10,6 +10,7 @@ import math
 from typing import Final
 
 from tilemesh.network.discovery import beacons
+from tilemesh.network.discovery.announcements import AnnouncementTable
 from tilemesh.network.discovery.beacons import Beacon, PositionRecord
 from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourTable
@@ -25,6 +26,8 @@ _IDLE_RECORD_COUNT: Final = 3
 _REPEAT_COUNT: Final = 3
 """A change is in this many consecutive beacons."""
 _MAX_CHANGE_COUNT: Final = 8
+_ANNOUNCEMENT_PERIOD: Final = 3
+"""One beacon in this many repeats an unchanged announcement."""
 _EARLY_SHARE: Final = 0.25
 """Share of the interval after which a change may be advertised."""
 _EARLY_BURST_COUNT: Final = 6
@@ -52,6 +55,10 @@ class Advertiser:
     ) -> None:
         self.directory = RelayDirectory()
         self.replay_filter = ReplayFilter(plan.radio, now)
+        is_tablet = context.node_id in plan.tablet_ids
+        self.announcements = AnnouncementTable(
+            plan.tablet_ids.index(context.node_id) if is_tablet else None
+        )
         self.is_relay = plan.get_role(context.node_id) == "replica"
         self.is_landed = self.is_search_blocked = False
         self._plan, self._platform, self._context = plan, platform, context
@@ -64,8 +71,6 @@ class Advertiser:
         self._early_credit = float(_EARLY_BURST_COUNT)
         self._synchronized_at = now
         self._sent_at = -math.inf
-        space = context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
-        self._max_change_count = min(_MAX_CHANGE_COUNT, space // (2 * beacons.ROUTE_BYTES) - 1)
         self._all_channels = (1 << context.channel_count) - 1
         # A drone that starts at the entrance may be starting with all the others.
         is_crowded = (
@@ -136,6 +141,8 @@ class Advertiser:
             return None if flags & beacons.IS_TIMESTAMP else body
         beacon = beacons.decode_beacon(now, body)
         self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
+        if beacon.announcement and self.announcements.add_announcement(beacon.announcement):
+            self.announce_change()
         if context.is_router(context.node_id):
             own = PositionRecord(sender, now, bool(flags & beacons.IS_LANDED), beacon.position)
             for record in own, *beacon.records:
@@ -176,8 +183,15 @@ class Advertiser:
         flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
         flags |= self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
         flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
-        routes = self._vector.pop_changes(self._max_change_count) if self.is_relay else b""
-        beacon = Beacon(beacons.encode_position(self._position, self._plan.entrance), [], routes)
+        is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
+        has_announcement = is_due or self.announcements.has_changes
+        position = beacons.encode_position(self._position, self._plan.entrance)
+        announcement = self.announcements.pop_announcement() if has_announcement else None
+        beacon = Beacon(position, [], b"", announcement)
+        if self.is_relay:
+            count = self._measure_space(beacon) // (2 * beacons.ROUTE_BYTES) - 1
+            routes = self._vector.pop_changes(max(0, min(_MAX_CHANGE_COUNT, count)))
+            beacon = beacon._replace(routes=routes)
         # A channel gets stable tables with one beacon in this many: 1 up to 2 neighbours, 3 at 12.
         rarity = _CHANGING_TABLE_RARITY if self._vector.is_changing() else _STABLE_TABLE_RARITY
         period = max(1, math.ceil(math.sqrt(rarity * len(self._neighbours.entries)) - 0.2))
@@ -203,12 +217,21 @@ class Advertiser:
         if self._priority_count > 0:
             self._schedule_early_beacon()
 
-    def _add_tables(self, beacon: Beacon, channel_share: float) -> Beacon:
+    def _measure_space(self, beacon: Beacon) -> int:
+        """Return the bytes that the announcement of `beacon` leaves for records and routes."""
         space = self._context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
-        record_count = max(_IDLE_RECORD_COUNT, len(self.directory.changes))
-        records = self.directory.pop_records(
-            min(record_count, max(1, space // 2 // beacons.RECORD_BYTES)), channel_share
+        if beacon.announcement:
+            space -= beacons.ANNOUNCEMENT_OVERHEAD_BYTES + len(beacon.announcement.payload)
+        return space
+
+    def _add_tables(self, beacon: Beacon, channel_share: float) -> Beacon:
+        space = self._measure_space(beacon)
+        record_count = min(
+            max(_IDLE_RECORD_COUNT, len(self.directory.changes)),
+            max(space > beacons.RECORD_BYTES + 1, space // 2 // beacons.RECORD_BYTES),
+            beacons.MAX_RECORD_COUNT,
         )
+        records = self.directory.pop_records(record_count, channel_share)
         space = min(_MAX_ROUTE_BYTES, space - len(records) * beacons.RECORD_BYTES)
         routes = self._vector.pop_routes(space)
         return beacon._replace(records=records, routes=routes if self.is_relay else b"")

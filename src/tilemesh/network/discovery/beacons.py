@@ -2,7 +2,9 @@
 
     broadcast = hello prefix, flags, counter, timestamp, (payload | beacon), tag
     timestamp = 32 bits of the sender's logical clock; see `replay_filter`
-    beacon    = position, record count, record*, route word*
+    beacon    = position, counts, [announcement], record*, route word*
+    counts    = has_announcement bit, 3 unused bits, 4-bit record count
+    announcement = 4-bit tablet index, 4-bit length, 16-bit version, payload
     position  = three signed 16-bit offsets from the entrance
     record    = node id, is_landed bit and 7-bit age, position
     route word = 2-bit step to the next destination id, 6-bit sequence number, 8-bit cost
@@ -29,6 +31,10 @@ POSITION_BYTES: Final = 6
 RECORD_BYTES: Final = 3 + POSITION_BYTES
 ROUTE_BYTES: Final = 2
 MAX_ROUTE_STEP: Final = 3
+MAX_RECORD_COUNT: Final = 15
+MAX_ANNOUNCEMENT_BYTES: Final = 15
+ANNOUNCEMENT_OVERHEAD_BYTES: Final = 3
+ANNOUNCEMENT_VERSION_MASK: Final = 0xFFFF
 BROADCAST_OVERHEAD_BYTES: Final = 8 + frames.TAG_BYTES
 BEACON_OVERHEAD_BYTES: Final = BROADCAST_OVERHEAD_BYTES + POSITION_BYTES + 1
 
@@ -44,6 +50,8 @@ _HEADER: Final = struct.Struct(">HBBI")
 _POSITION: Final = struct.Struct(">3h")
 _POSITION_UNIT_M: Final = 0.125
 _RECORD: Final = struct.Struct(f">HB{POSITION_BYTES}s")
+_ANNOUNCEMENT: Final = struct.Struct(">BH")
+_HAS_ANNOUNCEMENT: Final = 0x80
 _AGE_UNIT_S: Final = 2.0
 _SALT: Final = bytes((frames.FORMAT_VERSION,))
 
@@ -56,10 +64,18 @@ class PositionRecord(NamedTuple):
     position: bytes
 
 
+class Announcement(NamedTuple):
+    tablet_index: int
+    """In `plan.tablet_ids`."""
+    version: int
+    payload: bytes
+
+
 class Beacon(NamedTuple):
     position: bytes
     records: list[PositionRecord]
     routes: bytes
+    announcement: Announcement | None = None
 
 
 def encode_position(position: Vector, entrance: Vector) -> bytes:
@@ -94,7 +110,11 @@ def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, i
 
 
 def encode_beacon(now: float, beacon: Beacon) -> bytes:
-    parts = [beacon.position, bytes((len(beacon.records),))]
+    counts = _HAS_ANNOUNCEMENT * bool(beacon.announcement) | len(beacon.records)
+    parts = [beacon.position, bytes((counts,))]
+    if beacon.announcement:
+        tablet_index, version, payload = beacon.announcement
+        parts += _ANNOUNCEMENT.pack(tablet_index << 4 | len(payload), version), payload
     for node_id, observed_at, is_landed, position in beacon.records:
         age = math.ceil(min(0x7F, (now - observed_at) / _AGE_UNIT_S))
         parts.append(_RECORD.pack(node_id, is_landed << 7 | age, position))
@@ -102,15 +122,22 @@ def encode_beacon(now: float, beacon: Beacon) -> bytes:
 
 
 def decode_beacon(now: float, body: bytes) -> Beacon:
-    start = POSITION_BYTES + 1
-    end = start + RECORD_BYTES * int.from_bytes(body[POSITION_BYTES:start])
+    start, announcement = POSITION_BYTES + 1, None
+    counts = int.from_bytes(body[POSITION_BYTES:start])
+    if counts & _HAS_ANNOUNCEMENT:
+        header = body[start : start + _ANNOUNCEMENT.size].ljust(_ANNOUNCEMENT.size)
+        packed, version = _ANNOUNCEMENT.unpack(header)
+        payload_start = start + _ANNOUNCEMENT.size
+        start = payload_start + (packed & 0xF)
+        announcement = Announcement(packed >> 4, version, body[payload_start:start])
+    end = start + RECORD_BYTES * (counts & MAX_RECORD_COUNT)
     if end > len(body) or (len(body) - end) % ROUTE_BYTES:
         raise MalformedFrameError(f"beacon length {len(body)} is invalid")
     records = [
         PositionRecord(node_id, _decode_age(now, packed & 0x7F), packed > 0x7F, position)
         for node_id, packed, position in _RECORD.iter_unpack(body[start:end])
     ]
-    return Beacon(body[:POSITION_BYTES], records, body[end:])
+    return Beacon(body[:POSITION_BYTES], records, body[end:], announcement)
 
 
 def _decode_age(now: float, age: int) -> float:

@@ -15,7 +15,7 @@ import hmac
 import struct
 from typing import Final, NamedTuple
 
-FORMAT_VERSION: Final = 4
+FORMAT_VERSION: Final = 5
 BROADCAST_KIND: Final = 0x40
 """In the position of a hello's version, marks a frame of `discovery.beacons`."""
 MAX_NODE_COUNT: Final = 1 << 14

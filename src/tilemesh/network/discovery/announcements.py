@@ -1,0 +1,75 @@
+"""Each tablet's announcement: a few bytes that the beacons flood to every node.
+
+The higher version wins. A tablet stores none, so it overtakes any announcement of an earlier boot
+that it hears, as an OSPF router does with its own link states (RFC 2328, section 13.4).
+"""
+
+from typing import Final
+
+from tilemesh.network.discovery.beacons import ANNOUNCEMENT_VERSION_MASK, Announcement
+
+_REPEAT_COUNT: Final = 3
+"""A new version is in this many consecutive beacons on every channel."""
+_ENTRY_BYTES: Final = 250
+
+
+class AnnouncementTable:
+    def __init__(self, own_index: int | None) -> None:
+        """`own_index` is this node's index in `plan.tablet_ids`, if it is a tablet."""
+        self._own_index = own_index
+        self._announcements: dict[int, Announcement] = {}
+        """By tablet index, the least recently advertised first."""
+        self._repeat_counts: dict[int, int] = {}
+
+    @property
+    def has_changes(self) -> bool:
+        return bool(self._repeat_counts)
+
+    def get_memory_bytes(self) -> int:
+        return _ENTRY_BYTES * len(self._announcements)
+
+    def get_payload(self, tablet_index: int) -> bytes | None:
+        announcement = self._announcements.get(tablet_index)
+        return announcement.payload if announcement else None
+
+    def set_payload(self, payload: bytes) -> bool:
+        """Return whether this tablet's announcement has changed."""
+        if self._own_index is None:
+            raise ValueError("only a tablet has an announcement")
+        previous = self._announcements.get(self._own_index)
+        if previous and previous.payload == payload:
+            return False
+        self._store_successor(previous or Announcement(self._own_index, 0, b""), payload)
+        return True
+
+    def add_announcement(self, received: Announcement) -> bool:
+        """Return whether the table has changed."""
+        known = self._announcements.get(received.tablet_index)
+        advance = received.version - known.version & ANNOUNCEMENT_VERSION_MASK if known else 1
+        if received == known or advance > ANNOUNCEMENT_VERSION_MASK // 2:
+            return False
+        if received.tablet_index == self._own_index:
+            if known:
+                self._store_successor(received, known.payload)
+            return known is not None
+        if advance:
+            self._store_announcement(received)
+        return advance > 0
+
+    def pop_announcement(self) -> Announcement | None:
+        """Return the one for the next beacon: a new version, or else each in turn."""
+        index = next(iter(self._repeat_counts or self._announcements), None)
+        if index is None:
+            return None
+        if (remaining_count := self._repeat_counts.pop(index, 0) - 1) > 0:
+            self._repeat_counts[index] = remaining_count
+        announcement = self._announcements[index] = self._announcements.pop(index)
+        return announcement
+
+    def _store_successor(self, previous: Announcement, payload: bytes) -> None:
+        version = previous.version + 1 & ANNOUNCEMENT_VERSION_MASK
+        self._store_announcement(Announcement(previous.tablet_index, version, payload))
+
+    def _store_announcement(self, announcement: Announcement) -> None:
+        self._announcements[announcement.tablet_index] = announcement
+        self._repeat_counts[announcement.tablet_index] = _REPEAT_COUNT
