@@ -21,7 +21,7 @@ def test_an_announcement_reaches_every_relay_and_scout(frame_bytes, radio):
         testbed.call_mesh(0, Mesh.set_announcement, payload)
         testbed.run_for(20)
         assert list_announcements(testbed) == [payload] * 7
-    assert testbed.get_mesh(5).estimate_cost(1) < 10
+    assert testbed.get_mesh(5).get_uplink().node_id == 4
 
 
 @pytest.mark.parametrize("change_count", [1, 5])
