@@ -9,6 +9,7 @@ from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
+from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft import reconfiguration
 from tilemesh.replication.raft.election import Election
@@ -121,9 +122,9 @@ def omit_tablet_witness(patch):
 
 
 def write_in_one_pack(patch):
-    """Shards start at the entrance, and take writes while their members fly side by side."""
+    """Shards start at the entrance, and acknowledge while their members fly side by side."""
     patch.setattr(Dormancy, "is_over", lambda self, now: True)
-    patch.setattr(Placer, "check_spread", lambda self, now: True)
+    patch.setattr(WriteServer, "check_spread", lambda self, now: True)
 
 
 def launch_with_odd_voter_count(patch):

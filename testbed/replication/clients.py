@@ -18,6 +18,8 @@ from tilemesh.protocol.messages import (
 )
 from tilemesh.protocol.versions import get_epoch
 
+_WITHHELD_QUERY_INTERVAL_S = 10
+
 
 def create_submit(scout, sequence, tile=0, base_version=0, padding_bytes=0):
     payload = PAYLOAD.pack(tile, scout, sequence) + bytes(padding_bytes)
@@ -80,7 +82,10 @@ class Client:
 
 
 class Writer(Client):
-    """Reads a base, submits a delta on it, and retries until the outcome is final."""
+    """Reads a base, submits a delta on it, and retries until the outcome is final.
+
+    Like a scout, it goes on while an acknowledgement is withheld, and asks for it regularly.
+    """
 
     def __init__(
         self, cluster, priority=1, think_s=0.5, padding_bytes=0, grant_share=1.0, timeout_s=2.0
@@ -92,6 +97,8 @@ class Writer(Client):
         self.counts = Counter()
         self.acknowledged_s = []
         self._outcomes = {}
+        self._withheld = {}
+        """Submits, by delta id."""
         self._sequence = 0
         self._request = self._withdrawal = None
         self._attempt = 0
@@ -103,7 +110,7 @@ class Writer(Client):
 
     @property
     def is_idle(self):
-        return self._request is None
+        return self._request is None and not self._withheld
 
     def handle_message(self, source, message):
         request = self._request
@@ -182,15 +189,32 @@ class Writer(Client):
             if is_current:
                 self._retry_after(1.0 if outcome.status == Status.BUSY else 0.0)
             return
-        is_applied = outcome.status == Status.APPLIED
-        result = (outcome.status, outcome.version if is_applied else None)
+        is_withheld = outcome.status == Status.WITHHELD
+        is_applied = is_withheld or outcome.status == Status.APPLIED
+        result = outcome.version if is_applied else outcome.status.name
         assert self._outcomes.setdefault(outcome.delta_id, result) == result, "two final outcomes"
+        submit = request if is_current else self._withheld.pop(outcome.delta_id, None)
+        if submit is None:
+            return
+        applied_version = self.cluster.payload_versions.get(submit.payload[: PAYLOAD.size])
+        expected_version = outcome.version if is_applied else None
+        assert applied_version == expected_version, "the outcome differs from what was applied"
+        self.counts[outcome.status] += 1
+        if is_applied:
+            self._versions[submit.tile] = max(self._versions[submit.tile], outcome.version)
+        if is_withheld:
+            self._withheld[submit.delta_id] = submit
+        elif is_applied:
+            self.acknowledged_s.append(self.cluster.now)
         if is_current:
-            applied_version = self.cluster.payload_versions.get(request.payload[: PAYLOAD.size])
-            assert applied_version == result[1], "the outcome differs from what was applied"
-            self.counts[outcome.status] += 1
-            if is_applied:
-                self.acknowledged_s.append(self.cluster.now)
-                self._versions[request.tile] = max(self._versions[request.tile], outcome.version)
             self._request = None
             self.cluster.schedule(self.cluster.random.random() * self.think_s, self._start_read)
+            if is_withheld:
+                self.cluster.schedule(_WITHHELD_QUERY_INTERVAL_S, self._query_withheld, submit)
+
+    def _query_withheld(self, submit):
+        if submit.delta_id in self._withheld and self.node_id in self.cluster.clients:
+            cluster, shard = self.cluster, self.cluster.placement.tile_shards[submit.tile]
+            target = cluster.find_leader(shard) or self._targets[shard]
+            cluster.send_message(self.node_id, target, create_outcome_query(submit))
+            cluster.schedule(_WITHHELD_QUERY_INTERVAL_S, self._query_withheld, submit)

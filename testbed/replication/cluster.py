@@ -5,7 +5,7 @@ import itertools
 import math
 import random
 import sqlite3
-from collections import Counter
+from collections import Counter, defaultdict
 from unittest import mock
 
 import msgspec
@@ -22,8 +22,9 @@ from testbed.replication.fakes import (
     create_plan,
 )
 from testbed.replication.healing import is_healed
-from tilemesh.protocol.messages import Outcome, Status
+from tilemesh.protocol.messages import Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.raft.messages import AppendReply
 from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.store import initialize_disk
@@ -72,6 +73,9 @@ class Cluster:
         """By (tile, version): what some replica has applied and synced."""
         self.payload_versions = {}
         self._copies = CopyCounter(plan, self._has_delta)
+        self._floor_times = defaultdict(dict)
+        """By replica and floor, when it last sent a confirmation or an outcome from there."""
+        self._submitted_at = {}
         self._commits = {}
         self._events = []
         self._order = itertools.count()
@@ -212,6 +216,13 @@ class Cluster:
         if isinstance(message, Outcome) and message.status == Status.APPLIED:
             copy_count = self._copies.count_copies(source, message.delta_id)
             assert copy_count == 2, "acknowledged with fewer than two copies"
+            assert self._is_spread(source, message.delta_id), "acknowledged within one collapse"
+        if isinstance(message, AppendReply | Outcome):
+            self._floor_times[source][self.plan.get_floor(self.nodes[source].position[2])] = (
+                self.now
+            )
+        if isinstance(message, Submit):
+            self._submitted_at.setdefault(message.delta_id, self.now)
         if (
             not self.filter_message(source, destination, message)
             or (source, destination) in self.cut_links
@@ -222,6 +233,18 @@ class Cluster:
             is_late = self.random.random() < self.late
             delay_s = self.random.uniform(*((0, 15) if is_late else self.delay_s))
             self.schedule(delay_s, self._deliver, source, destination, message)
+
+    def _is_spread(self, leader, delta_id):
+        """Since the submission, the delta's holders must have been at least two floors apart."""
+        if self.plan.placement == "same_floor" or len(self.replicas) == 3:
+            return True
+        floors = {self.plan.get_floor(self.nodes[leader].position[2])} | {
+            floor
+            for holder in self._copies.iterate_holders(leader, delta_id)
+            for floor, t in self._floor_times[holder].items()
+            if t >= self._submitted_at[delta_id]
+        }
+        return max(floors) - min(floors) >= min(2, len(self.plan.floor_levels_m) // 2)
 
     def _has_delta(self, node_id, shard, delta_id):
         query = "SELECT 1 FROM log WHERE shard = ? AND instr(record, ?) ORDER BY log_index DESC"
@@ -331,9 +354,16 @@ class Cluster:
         replica.model.merges.clear()
 
 
-def start_cluster(replica_count=3, tile_count=1, max_base_age=4, has_tablet=False, **options):
+def start_cluster(
+    replica_count=3,
+    tile_count=1,
+    max_base_age=4,
+    has_tablet=False,
+    placement="same_floor",
+    **options,
+):
     """Return a healed cluster. Without the tablet, only replicas are voters."""
-    plan = create_plan(replica_count, tile_count, max_base_age)
+    plan = create_plan(replica_count, tile_count, max_base_age, placement)
     cluster = Cluster(plan, has_tablet=has_tablet, **options).start_all()
     shards = range(len(cluster.placement.members))
     cluster.run_until(lambda: all(cluster.is_healed(shard) for shard in shards), 60)

@@ -1,6 +1,7 @@
 """Counts the copies of a delta at the moment of its acknowledgement. Both searches use it."""
 
 from collections import defaultdict
+from itertools import islice
 from unittest import mock
 
 from tilemesh.protocol.messages import OutcomeQuery, Submit
@@ -59,13 +60,14 @@ class CopyCounter:
 
     def count_copies(self, leader, delta_id):
         """Return 0, 1 or 2: counting stops at the second copy."""
-        shard, copy_count = self._shards[delta_id], 0
+        return len(list(islice(self.iterate_holders(leader, delta_id), 2)))
+
+    def iterate_holders(self, leader, delta_id):
+        shard = self._shards[delta_id]
         for holder in dict.fromkeys((*self._placement.members[shard], *self._replica_ids)):
             is_excused = delta_id in self._lost_copies[leader, shard, holder]
-            copy_count += is_excused or self._has_delta(holder, shard, delta_id)
-            if copy_count == 2:
-                break
-        return copy_count
+            if is_excused or self._has_delta(holder, shard, delta_id):
+                yield holder
 
 
 def stall_applies(is_stalled):

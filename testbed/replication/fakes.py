@@ -25,7 +25,8 @@ class PowerLossError(Exception):
     """Raised by a disk instead of a sync."""
 
 
-def create_plan(replica_count=3, tile_count=1, max_base_age=16):
+def create_plan(replica_count=3, tile_count=1, max_base_age=16, placement="same_floor"):
+    """A cluster's replicas share one floor until a test moves them."""
     return MissionPlan(
         key=b"",
         grid=TileGrid((0.0, 0.0, 0.0), (tile_count, 1, 1)),
@@ -34,6 +35,7 @@ def create_plan(replica_count=3, tile_count=1, max_base_age=16):
         replica_count=replica_count,
         drone_count=replica_count + 100,
         max_base_age=max_base_age,
+        placement=placement,
     )
 
 

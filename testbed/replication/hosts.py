@@ -10,8 +10,8 @@ from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 
 
-def create_hosted_plan(replica_count, host_count, tile_count=1):
-    plan = create_plan(replica_count, tile_count)
+def create_hosted_plan(replica_count, host_count, tile_count=1, placement="same_floor"):
+    plan = create_plan(replica_count, tile_count, placement=placement)
     return replace(plan, node_hosts=tuple(assign_hosts(plan, host_count)))
 
 

@@ -33,13 +33,17 @@ FAULT_DURATION_S = 150
 
 class FaultSearch:
     replica_counts = (3, 4, 5)
+    placement = "same_floor"
     contact_timeout_s = peers.CONTACT_TIMEOUT_S
 
     def __init__(self, seed):
         self.random = choose = random.Random(seed)
         self.is_survivable = seed % 4 != 0
         plan = create_plan(
-            choose.choice(self.replica_counts), choose.choice([1, 2]), choose.choice([1, 4])
+            choose.choice(self.replica_counts),
+            choose.choice([1, 2]),
+            choose.choice([1, 4]),
+            self.placement,
         )
         self.cluster = Cluster(
             plan,
@@ -93,6 +97,7 @@ class FaultSearch:
             self._inject_fault()
         cluster.cut_links.clear()
         cluster.loss = cluster.late = 0
+        self._allow_spread()
         if self.is_survivable:
             self._check_progress()
         else:
@@ -100,9 +105,18 @@ class FaultSearch:
             self._check_progress_of_each_shard()
         for name in ("recoveries", "duplicates_suppressed", "refused", "state_resets", "transfers"):
             self.counts[name] += cluster.sum_counter(name)
+        self.counts["withheld"] = sum(writer.counts[Status.WITHHELD] for writer in self.writers)
         self.counts["replacements"] = len(self.memberships)
         self.counts["applied"] = len(cluster.merges)
         return self.counts
+
+    def _allow_spread(self):
+        """Acknowledgements need two survivors that have landed two floors apart."""
+        if self.placement == "across_floors":
+            survivors = [r for n, r in self.cluster.replicas.items() if n not in self.destroyed]
+            survivors.sort(key=lambda replica: replica.position[2])
+            for replica, z in zip(survivors[:1] + survivors[-1:], (0.0, 9.0), strict=False):
+                replica.position, replica.is_landed = (*replica.position[:2], z), True
 
     def _check_progress(self):
         cluster = self.cluster
@@ -373,6 +387,7 @@ class HealingSearch(FaultSearch):
     """Replicas move, so members and witnesses change, and two members fail at once."""
 
     replica_counts = (5, 6, 7, 10)
+    placement = "across_floors"
 
     def __init__(self, seed):
         super().__init__(seed)

@@ -32,7 +32,9 @@ def has_complete_log(configuration, logs):
         for voter in configuration.list_in_sync_voters()
         if (log := logs.get(voter.node_id)) and log.incarnation.copy_id == voter.copy_id
     ]
-    return not configuration.in_sync or any(are_unchanged) or len(are_unchanged) >= 2
+    has_every_disk = all(member in logs for member in configuration.in_sync)
+    is_proven = any(are_unchanged) or (has_every_disk and len(are_unchanged) >= 2)
+    return not configuration.in_sync or is_proven
 
 
 def needs_recovery(groups):

@@ -1,13 +1,20 @@
 """An acknowledged delta has three copies, which no collapse of two floors destroys."""
 
 import pytest
+from msgspec.structs import replace
 
-from testbed.replication.clients import Client, Writer, create_submit
+from testbed.replication.clients import (
+    Client,
+    Writer,
+    create_outcome_query,
+    create_read,
+    create_submit,
+)
 from testbed.replication.cluster import Cluster, start_cluster
 from testbed.replication.fakes import create_plan
 from testbed.replication.writers import record_holders
 from tilemesh.protocol.messages import Status
-from tilemesh.replication.raft.messages import Append
+from tilemesh.replication.raft.messages import Append, AppendReply
 
 
 @pytest.mark.parametrize("duration_s", [3, 6, 15, 60])
@@ -43,24 +50,96 @@ def test_writes_continue_on_two_copies_if_no_third_replica_is_left():
 
 
 def start_pack(replica_count):
-    cluster = Cluster(create_plan(replica_count))
+    cluster = Cluster(create_plan(replica_count, placement="across_floors"))
     for replica in cluster.replicas.values():
         replica.position, replica.is_landed = (2.0, 2.0, 12.0 + replica.node_id % 2 * 3), False
     return cluster.start_all()
 
 
-def test_write_waits_while_all_replicas_fly_in_one_pack_but_not_for_ever():
+def test_disk_loss_after_its_confirmation_is_the_one_fault_that_the_delta_survives(cluster, client):
+    leader, (wiped_id, isolated_id) = cluster.find_leader(), cluster.list_followers()
+    cluster.isolate_replica(isolated_id)
+    cluster.run_for(20)
+    submit, had_synced = create_submit(client.node_id, 1), []
+
+    def wipe_after_confirmation(source, _, message):
+        is_confirmation = isinstance(message, AppendReply) and message.match_index == 2
+        if source == wiped_id and is_confirmation and not had_synced:
+            had_synced.append(cluster._has_delta(wiped_id, 0, submit.delta_id))
+            cluster.schedule(0, cluster.replace_disk, wiped_id)
+        return True
+
+    cluster.filter_message = wipe_after_confirmation
+    holders = record_holders(cluster)
+    (outcome,) = client.send_request(leader, submit)
+    assert (outcome.status, had_synced, holders) == (Status.APPLIED, [True], [{leader}])
+    cluster.cut_links.clear()
+    cluster.start_all().run_until(cluster.is_healthy, 60)
+    assert all(cluster._has_delta(n, 0, submit.delta_id) for n in cluster.replicas)
+
+
+@pytest.mark.parametrize("is_landed", [False, True])
+def test_copies_on_adjacent_floors_are_read_but_not_acknowledged_until_they_spread(is_landed):
     cluster = start_pack(9)
+    for replica in cluster.replicas.values():
+        replica.is_landed = is_landed
     client = Client(cluster)
-    client.send_request(cluster.placement.members[0][0], create_submit(client.node_id, 0))
+    submit = create_submit(client.node_id, 0)
+    client.send_request(cluster.placement.members[0][0], submit)
     cluster.run_until(cluster.is_healed, 9)  # A shard is dormant until its first request.
-    submit, start_s = create_submit(client.node_id, 1), cluster.now
-    while client.send_request(cluster.find_leader(), submit)[0].status == Status.BUSY:
-        assert cluster.now < start_s + 47
-    assert cluster.now > start_s + 45
+    for _ in range(10):
+        (outcome,) = client.send_request(cluster.find_leader(), submit, wait_s=30)
+        assert (outcome.status, outcome.version) == (Status.WITHHELD, 1)
+    assert client.send_request(cluster.find_leader(), create_read())[0].view.version == 1
+    assert cluster.list_infos()[cluster.find_leader()].is_withholding
+    cluster.replicas[9].position, cluster.replicas[9].is_landed = (30.0, 2.0, 21.0), True
+    cluster.run_for(15)
+    assert not cluster.list_infos()[cluster.find_leader()].is_withholding
+    holders = record_holders(cluster)
+    (outcome,) = client.send_request(cluster.find_leader(), create_outcome_query(submit))
+    assert (outcome.status, outcome.version) == (Status.APPLIED, 1)
+    assert 9 in holders[0]
 
 
-def test_members_in_a_pack_take_a_landed_one_on_another_floor_before_the_first_write():
+@pytest.mark.parametrize(
+    ("floor_count", "floors", "expected_status"),
+    [
+        (1, (0, 0, 0, 0, 0), Status.APPLIED),
+        (2, (0, 0, 0, 0), Status.WITHHELD),
+        (2, (0, 0, 0, 1), Status.APPLIED),
+        (3, (1, 1, 1, 1, 2), Status.APPLIED),
+        (4, (1, 1, 1, 2, 2), Status.WITHHELD),
+        (4, (1, 1, 1, 2, 3), Status.APPLIED),
+        (12, (0, 0, 0, 0, 0), Status.WITHHELD),
+        (12, (0, 0, 0), Status.APPLIED),
+    ],
+)
+def test_acknowledgement_needs_the_spread_that_the_building_and_swarm_call_for(
+    floor_count, floors, expected_status
+):
+    plan = create_plan(len(floors), placement="across_floors")
+    cluster = Cluster(replace(plan, floor_levels_m=plan.floor_levels_m[:floor_count]))
+    cluster.land_replicas([(2.0, 2.0, 3.0 * floor + 1) for floor in floors])
+    writer = Writer(cluster.start_all())
+    cluster.run_for(60)
+    writer.counts.clear()
+    cluster.run_for(60)
+    assert writer.counts.keys() == {expected_status}
+
+
+def test_acknowledgements_stop_when_the_only_distant_member_is_lost():
+    cluster = Cluster(create_plan(5, placement="across_floors"))
+    cluster.land_replicas([(2.0, 2.0, 9.0 if n == 3 else 0.0) for n in cluster.replicas])
+    writer = Writer(cluster.start_all())
+    cluster.run_until(lambda: len(writer.acknowledged_s) > 5, 30)
+    cluster.replace_disk(3)
+    lost_at = cluster.now
+    cluster.run_for(120)
+    assert writer.acknowledged_s[-1] < lost_at + 1
+    assert writer.counts[Status.WITHHELD] > 50
+
+
+def test_members_in_a_pack_take_a_landed_one_on_another_floor_before_the_first_acknowledgement():
     cluster = start_pack(12)
     cluster.replicas[12].position, cluster.replicas[12].is_landed = (30.0, 2.0, 0.0), True
     holders, writer = record_holders(cluster), Writer(cluster)

@@ -9,7 +9,7 @@ from testbed.replication.hosts import create_cluster, create_hosted_plan
 @pytest.mark.parametrize("replica_count", [5, 7, 10])
 @pytest.mark.parametrize("host", range(3))
 def test_members_settle_if_only_one_replica_is_on_a_distant_floor(replica_count, host):
-    cluster = create_cluster(create_hosted_plan(replica_count, 3))
+    cluster = create_cluster(create_hosted_plan(replica_count, 3, placement="across_floors"))
     distant_id = max(n for n in cluster.replicas if cluster.plan.get_host(n) == host)
     for node_id, replica in cluster.replicas.items():
         replica.position = 1.0, 0.0, 9.0 if node_id == distant_id else 3.0 * (node_id % 2)

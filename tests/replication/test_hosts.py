@@ -29,7 +29,9 @@ def wait_for_acknowledgement(cluster, writer):
     ("replica_count", "host_count"), [(3, 3), (3, 4), (4, 3), (5, 3), (7, 3), (12, 3), (24, 4)]
 )
 def test_writes_outlast_the_loss_of_each_host_in_turn(replica_count, host_count):
-    cluster = create_cluster(create_hosted_plan(replica_count, host_count)).start_all()
+    cluster = create_cluster(
+        create_hosted_plan(replica_count, host_count, placement="across_floors")
+    ).start_all()
     writer = Writer(cluster, think_s=3.0)
     for host in [*range(host_count), 0]:
         move_host_to_tile(cluster, host)

@@ -4,8 +4,11 @@ import pytest
 
 from testbed.replication.clients import Client, create_read, create_submit
 from testbed.replication.cluster import start_cluster
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.raft.leader import WITNESS_NOTICE_INTERVAL_S
 from tilemesh.replication.storage.store import mark_state_lost
+from tilemesh.replication.wire import ForceRecovery
 
 
 def read_version(cluster):
@@ -35,31 +38,26 @@ def roll_back_two_members(replica_count, current_index, idle_s, outage_s):
 @pytest.mark.parametrize("replica_count", [3, 5, 10])
 @pytest.mark.parametrize("current_index", range(3))
 @pytest.mark.parametrize(
-    ("idle_s", "outage_s"), [(0, 0), (0, 10), (WITNESS_NOTICE_INTERVAL_S + 1, 200)]
+    ("idle_s", "outage_s"), [(0, 0), (0, 10), (0, 200), (WITNESS_NOTICE_INTERVAL_S + 1, 200)]
 )
 def test_two_old_disks_wait_for_the_third(replica_count, current_index, idle_s, outage_s):
     assert roll_back_two_members(replica_count, current_index, idle_s, outage_s) == 2
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="no running voter knows of the last entries, and the third member may be destroyed",
-)
-def test_two_old_disks_wait_for_a_long_outage_of_the_third():
-    assert roll_back_two_members(3, 2, idle_s=0, outage_s=200) == 2
-
-
 @pytest.mark.parametrize("seed", range(4))
-def test_two_restarted_members_stop_waiting_for_a_destroyed_third(seed):
+def test_two_restarted_members_ask_the_operator_about_a_destroyed_third(seed):
     cluster = start_cluster(has_tablet=True, seed=seed)
     Client(cluster).write_versions(2)
     cluster.replace_disk(3)
     for node_id in (1, 2):
         cluster.crash_replica(node_id)
         cluster.start_replica(node_id)
-    cluster.run_until(cluster.find_leader, 30)
-    assert read_version(cluster) == 2
+    cluster.run_until(lambda: cluster.message_counts["CopyReport"], 30)
+    cluster.run_for(200)
+    assert not any(group.leader for group in cluster.list_groups().values())
+    report = cluster.replicas[1].service._shards[0].create_report()
+    cluster.send_message(TABLET_ID, 1, ForceRecovery(report))
+    assert remove_epoch(read_version(cluster)) == 2
 
 
 @pytest.mark.parametrize("damaged_id", [1, 2])

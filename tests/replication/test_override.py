@@ -323,7 +323,8 @@ def test_command_refuses_bad_input(cluster, tmp_path, arguments, cause):
 @pytest.mark.parametrize(
     ("replica_count", "has_tablet", "gone", "is_stalled"),
     [
-        (3, True, (1,), False),
+        (3, True, (1,), True),
+        (5, True, (4,), False),
         (3, False, (1,), True),
         (5, True, (4, 5), False),
         (5, False, (4, 5), True),

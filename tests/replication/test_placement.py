@@ -101,7 +101,7 @@ def test_fewer_than_three_replicas_are_refused():
 
 @pytest.mark.parametrize("seed", range(3))
 def test_shard_moves_to_its_tiles_and_across_floors_without_a_long_pause(seed):
-    cluster = start_cluster(len(POSITIONS), max_base_age=16, seed=seed)
+    cluster = start_cluster(len(POSITIONS), max_base_age=16, placement="across_floors", seed=seed)
     writer = Writer(cluster)
     cluster.run_for(10)
     cluster.land_replicas(POSITIONS)

@@ -13,7 +13,7 @@ def list_versions(cluster):
 
 
 def start_flying_cluster(replica_count):
-    cluster = Cluster(create_plan(replica_count))
+    cluster = Cluster(create_plan(replica_count, placement="across_floors"))
     for replica in cluster.replicas.values():
         replica.position, replica.is_landed = (0.0, 0.0, 3.0 * (replica.node_id % 3)), False
     return cluster.start_all()
@@ -183,9 +183,11 @@ def restart_tablet_beside_a_rollback():
     """The tablet is the only voter of the old leader's side that knows of its successor."""
     cluster = start_cluster(has_tablet=True)
     image = cluster.replicas[3].disk.create_image()
-    cluster.crash_replica(1)
+    cluster.isolate_replica(1)
     cluster.run_until(lambda: cluster.find_leader() == 2, 20)
     Client(cluster).write_versions(1)
+    cluster.run_until(lambda: not cluster.get_group(1).leader, 90)
+    cluster.cut_links.clear()
     cluster.isolate_replica(2)
     cluster.replace_disk(3, image)
     cluster.crash_replica(TABLET_ID)

@@ -90,9 +90,10 @@ def test_two_witnesses_are_destroyed_and_a_member_restarts(has_tablet, delay_s, 
     wait_for_acknowledgement(cluster, writer)
 
 
-def test_three_of_eight_voters_are_destroyed_while_all_others_restart():
+def test_three_witnesses_of_eight_voters_are_destroyed_while_all_others_restart():
     cluster, writer = start_writing(9)
-    destroyed = {1, *cluster.get_configuration().list_voter_ids()[-2:]}
+    configuration = cluster.get_configuration()
+    destroyed = set(sorted({*configuration.list_voter_ids()} - {*configuration.members})[-3:])
     for node_id in destroyed:
         cluster.replace_disk(node_id)
     restart_nodes(cluster, cluster.replicas.keys() - destroyed)

@@ -124,17 +124,18 @@ def test_uncommitted_delta_is_restored_only_if_it_was_never_stale(
         assert heal_partition(cluster.start_all()) == expected_count
 
 
-def test_committed_delta_that_two_old_disks_have_lost_is_restored_although_it_is_stale():
+def test_committed_delta_that_three_old_disks_have_lost_is_restored_although_it_is_stale():
     cluster = start_cluster(replica_count=5)
-    client, holder, followers = Client(cluster), cluster.find_leader(), cluster.list_followers()
-    images = {n: r.disk.create_image() for n, r in cluster.replicas.items() if n != holder}
+    client, holder = Client(cluster), cluster.find_leader()
+    images = {n: r.disk.create_image() for n, r in cluster.replicas.items()}
     assert client.write_delta(50).status == Status.APPLIED
-    cluster.crash_replica(holder)
+    current_image = cluster.replicas[holder].disk.create_image()
     cluster.allows_divergence = True
     for node_id, image in images.items():
         cluster.replace_disk(node_id, image)
         cluster.start_replica(node_id)
-    cluster.run_until(lambda: cluster.find_leader() in followers, 90)
+    cluster.run_until(cluster.is_healed, 90)
+    cluster.replace_disk(holder, current_image)
     cluster.run_for(30)
     Client(cluster).write_versions(6)
     cluster.get_group(cluster.find_leader()).force_leadership(cluster.now)

@@ -184,6 +184,8 @@ class Status(IntEnum):
     """Not final: the leader has no record of the delta, so the scout sends its payload."""
     EARLIER_EPOCH = 6
     """Not final: a superseded log may have applied the delta, so the scout sends a `Withdrawal`."""
+    WITHHELD = 7
+    """Not final: the delta is applied, but one collapse could destroy all of its copies."""
 
 
 class Outcome(Message, frozen=True, tag=8):
@@ -192,4 +194,4 @@ class Outcome(Message, frozen=True, tag=8):
     delta_id: DeltaId
     status: Status
     version: Unsigned
-    """The version that the delta created if it was applied, otherwise the current version."""
+    """The version that the delta created if `APPLIED` or `WITHHELD`, else the current version."""

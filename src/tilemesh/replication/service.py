@@ -79,6 +79,8 @@ class ShardInfo(NamedTuple):
     members: tuple[int, ...]
     applied_index: int
     """Offset by the epoch; see `protocol.versions`."""
+    is_withholding: bool = False
+    """This replica leads and commits, but does not acknowledge; see `admission.spread`."""
 
 
 class ReplicationService:
@@ -199,6 +201,7 @@ class ReplicationService:
                     "role": "leader" if shard.group.leader else "follower",
                     "dormant": shard.group.is_dormant,
                     "recovering": shard.group.is_recovering,
+                    "withholding": shard.is_withholding,
                     "commit_index": shard.log.commit_index,
                     "applied_index": shard.log.record.applied_index,
                 }
@@ -219,6 +222,7 @@ class ReplicationService:
             group.get_live_leader(now),
             shard.log.configuration.members,
             shard.log.client_index,
+            shard.is_withholding,
         )
 
     def create_redirect(self, shard_id: int) -> Redirect:

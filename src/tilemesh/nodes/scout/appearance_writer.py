@@ -114,6 +114,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     @property
     def nbytes(self) -> int:
         delta_bytes = sum(map(self.get_delta_bytes, self.list_tiles()))
+        delta_bytes += sum(delta.nbytes for delta in self.list_withheld_deltas())
         table_bytes = self._directory.nbytes + _COVERAGE_ENTRY_BYTES * len(self._map_coverages)
         return super().nbytes + table_bytes + self.store.nbytes + delta_bytes
 
@@ -121,7 +122,8 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def is_drained(self) -> bool:
         tiles = self._list_bulk_tiles() + self._list_marking_tiles()
         has_features = not all(map(self._evidence.is_suspended, tiles))
-        return not (self.store.has_samples or has_features or self.list_tiles())
+        has_writes = bool(self.list_tiles() or self.list_withheld_deltas())
+        return not (self.store.has_samples or has_features or has_writes)
 
     def add_samples(
         self, now: float, tile: int, samples: Records, camera: Vector, focal_length: float
@@ -237,6 +239,12 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         delta = _AppearanceDelta(submit, base.digest, fitted.sent_blocks.nbytes, fitted.sent_blocks)
         self._ledger.record_submit(delta, replaces)
         return delta
+
+    def _record_commit(self, delta: _AppearanceDelta, version: int) -> None:
+        """Nothing depends on it: the next write of the tile reads its base."""
+
+    def _release_evidence(self, delta: _AppearanceDelta) -> None:
+        delta.blocks, delta.evidence_bytes = delta.blocks[:0].copy(), 0
 
     def _resolve_delta(self, delta: _AppearanceDelta, outcome: Outcome) -> None:
         """A refused delta's features are selected again on a newer base."""

@@ -72,7 +72,9 @@ class PendingTile:
 
 @dataclass(slots=True)
 class Delta(FrozenDelta):
-    samples: PackedSamples
+    samples: PackedSamples | None
+    """None once the delta is committed and its scout has needed the memory."""
+    sample_count: int
     origin: PendingTile
     has_cached_base: bool
 
@@ -235,7 +237,9 @@ class Evidence:
             tile, base_version, base, fitted.sample_count, fitted.payload
         )
         packed = pack_samples(samples, context.platform.charge_operations)
-        delta = Delta(submit, base.digest, packed.nbytes, packed, origin, is_cached)
+        delta = Delta(
+            submit, base.digest, packed.nbytes, packed, packed.sample_count, origin, is_cached
+        )
         self._count_delta(delta, 1)
         return delta
 
@@ -249,6 +253,9 @@ class Evidence:
         """Coalesce the samples of a refused delta with the tile's buffer."""
         tile, origin = delta.submit.tile, delta.origin
         self._count_delta(delta, -1)
+        if delta.samples is None:
+            self._sample_counts["shed"] += delta.sample_count
+            return
         samples = unpack_samples(delta.samples, self._context.platform.charge_operations)
         self._store.restore_samples(tile, samples)
         pending = self.pending.setdefault(tile, origin)
@@ -266,16 +273,23 @@ class Evidence:
     def record_submit(self, delta: Delta) -> None:
         self.ledger.record_submit(delta, delta.origin.replaces, round(delta.origin.first_seen_s, 2))
 
+    def record_commit(self, delta: Delta, version: int) -> None:
+        if delta.samples and delta.has_cached_base and version != delta.submit.base_version + 1:
+            self._requeue_crossings(delta.submit.tile, delta.origin, delta.samples.crossings)
+
+    def release_samples(self, delta: Delta) -> None:
+        """They count as shed if the shard loses `delta` before it acknowledges it."""
+        self.delta_bytes -= delta.evidence_bytes
+        delta.samples, delta.evidence_bytes = None, 0
+
     def resolve_delta(self, delta: Delta, outcome: Outcome) -> None:
         """Apply a final `outcome`. A stale delta's samples return to the buffer for a rebase."""
         submit = delta.submit
         self.ledger.record_outcome(submit, outcome)
         if outcome.status == Status.APPLIED:
             self._sample_counts["applied"] += submit.sample_count
-            self._sample_counts["redundant"] += delta.samples.sample_count - submit.sample_count
+            self._sample_counts["redundant"] += delta.sample_count - submit.sample_count
             self._count_delta(delta, -1)
-            if delta.has_cached_base and outcome.version != submit.base_version + 1:
-                self._requeue_crossings(submit.tile, delta.origin, delta.samples.crossings)
             return
         delta.origin.replaces = [submit.delta_id]
         self._requeue_samples(delta)
@@ -314,4 +328,4 @@ class Evidence:
 
     def _count_delta(self, delta: Delta, sign: int) -> None:
         self.delta_bytes += sign * delta.nbytes
-        self._delta_sample_count += sign * delta.samples.sample_count
+        self._delta_sample_count += sign * delta.sample_count

@@ -12,7 +12,7 @@ from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
-from tilemesh.protocol.messages import Outcome, Quality, Status
+from tilemesh.protocol.messages import Outcome, Quality
 
 _BASE_CACHE_BYTES: Final = 48_000
 _REMAINDER_M2: Final = 3.0
@@ -79,10 +79,15 @@ class GeometryWriter(TileWriter[Delta]):
             self._evidence.record_submit(delta)
         return delta
 
+    def _record_commit(self, delta: Delta, version: int) -> None:
+        self._revalidator.record_own_version(delta.submit.tile, version)
+        self._evidence.record_commit(delta, version)
+
     def _resolve_delta(self, delta: Delta, outcome: Outcome) -> None:
-        if outcome.status == Status.APPLIED:
-            self._revalidator.record_own_version(delta.submit.tile, outcome.version)
         self._evidence.resolve_delta(delta, outcome)
+
+    def _release_evidence(self, delta: Delta) -> None:
+        self._evidence.release_samples(delta)
 
     def _check_novelty(self, now: float, tile: int, view: TileView) -> bool:
         """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""

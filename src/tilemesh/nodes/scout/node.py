@@ -99,7 +99,13 @@ class Scout(MeshNode):
             has_evicted = evidence.evict_cache_entry()
             if not has_evicted or 2 * evidence.count_unsaved_bytes() > evidence.nbytes:
                 self._schedule.low_memory_s = now
-            has_released = has_evicted or evidence.pack_buffer() or appearance.release_memory()
+            has_released = (
+                has_evicted
+                or evidence.pack_buffer()
+                or self._appearance.release_withheld_evidence()
+                or self._writer.release_withheld_evidence()
+                or appearance.release_memory()
+            )
             # With a link, the replies in flight may be coded against the bases.
             has_released = has_released or (not self._is_attached and self._writer.evict_base())
             if not (has_released or evidence.shed_least_novel_tile()):

@@ -3,6 +3,8 @@
     READ    fetch the base               -> SUBMIT with a fitted delta, unless nothing is new
     SUBMIT  send or offer the frozen delta -> done when its outcome is final
 
+A delta whose acknowledgement is withheld frees its tile for later evidence; see `WithheldWrites`.
+
 A read asks for a grant only where writers compete: for a rebase, a small gain or `send_redundant`.
 A delta whose outcome is unknown is never dropped or changed. Writes that start together share their
 packets. After a timeout, one of them probes the shard and the others wait for its answer, and a
@@ -21,6 +23,7 @@ from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import FrozenDelta
 from tilemesh.nodes.scout.tile_reader import TileReader
+from tilemesh.nodes.scout.withheld_writes import WithheldWrites
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import TrafficClass
@@ -61,7 +64,7 @@ _INITIAL_ROUND_TRIP_S: Final = 0.5
 _Delta = TypeVar("_Delta", bound=FrozenDelta)
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, eq=False)
 class _Write(Generic[_Delta]):
     tile: int
     write_class: WriteClass
@@ -73,6 +76,8 @@ class _Write(Generic[_Delta]):
     """No reply is awaited, so the deadline is that of the next transmission and not a timeout."""
     timeout_count: int = 0
     is_payload_sent: bool = False
+    is_committed: bool = False
+    """The shard has applied the delta, and has withheld the acknowledgement."""
     withdrawal_epoch: int = 0
     """If positive, the delta is withdrawn, and outcomes of earlier epochs are void."""
     busy_s: float = math.inf
@@ -87,6 +92,8 @@ class TileWriter(ABC, Generic[_Delta]):
         self._directory = directory
         self._reader = reader
         self._writes: dict[int, _Write[_Delta]] = {}
+        self._withheld: dict[int, WithheldWrites[_Write[_Delta]]] = {}
+        """By shard."""
         self._replies: dict[int, ReadReply] = {}
         self._round_trips: dict[int, RoundTripEstimator] = defaultdict(
             lambda: RoundTripEstimator(_INITIAL_ROUND_TRIP_S)
@@ -104,6 +111,7 @@ class TileWriter(ABC, Generic[_Delta]):
         return (
             self._reader.nbytes
             + len(self._writes) * _WRITE_BYTES
+            + sum(1 + len(withheld.writes) for withheld in self._withheld.values()) * _WRITE_BYTES
             + (len(self._round_trips) + len(self._resume_s)) * _ESTIMATOR_BYTES
             + sum(_WRITE_BYTES + len(reply.view.data) for reply in self._replies.values())
         )
@@ -125,7 +133,20 @@ class TileWriter(ABC, Generic[_Delta]):
         return any(write.timeout_count < 2 for write in writes)
 
     def list_deltas(self) -> list[_Delta]:
-        return [write.delta for write in self._writes.values() if write.delta]
+        """Return the deltas that the map may lack."""
+        return [w.delta for w in self._writes.values() if w.delta and not w.is_committed]
+
+    def list_withheld_deltas(self) -> list[_Delta]:
+        """Return the committed deltas that await their acknowledgement, except queried ones."""
+        return [w.delta for shard in self._withheld.values() for w in shard.writes if w.delta]
+
+    def release_withheld_evidence(self) -> bool:
+        """Free the evidence of the largest withheld delta; return False if none has any left."""
+        delta = max(self.list_withheld_deltas(), key=lambda d: d.evidence_bytes, default=None)
+        if delta is None or not delta.evidence_bytes:
+            return False
+        self._release_evidence(delta)
+        return True
 
     def get_delta_bytes(self, tile: int) -> int:
         write = self._writes.get(tile)
@@ -189,6 +210,8 @@ class TileWriter(ABC, Generic[_Delta]):
                 self._transmit(now, write, sends_payload=False)
             else:
                 write.timeout_count = max(write.timeout_count, probe.timeout_count)
+        for shard in self._withheld.keys() - self._resume_s.keys():
+            self._query_withheld(now, shard)
 
     def process_reply(self, now: float) -> None:
         """Fit at most one delta, so that the radio is served in between."""
@@ -205,6 +228,20 @@ class TileWriter(ABC, Generic[_Delta]):
                 self._handle_unavailable(now, source, message)
             case Redirect():
                 self._handle_redirect(now, source, message)
+
+    def _query_withheld(self, now: float, shard: int) -> None:
+        withheld = self._withheld[shard]
+        if now < withheld.query_at or any(w.is_committed for w in self._list_shard_writes(shard)):
+            return
+        idle_writes = {w.tile: w for w in reversed(withheld.writes) if w.tile not in self._writes}
+        for write in list(idle_writes.values())[
+            : _MAX_BATCH_TILE_COUNT if withheld.is_released else 1
+        ]:
+            withheld.writes.remove(write)
+            self._writes[write.tile] = write
+            self._transmit(now, write, sends_payload=False)
+        if withheld.is_released and not withheld.writes:
+            del self._withheld[shard]
 
     def _count_window_writes(self, shard: int, write_class: WriteClass) -> int:
         """Each neighbouring leader has its own redundant window, so a busy one idles no other."""
@@ -377,7 +414,15 @@ class TileWriter(ABC, Generic[_Delta]):
         """Return a delta whose submission is recorded, or None if nothing is worth one."""
 
     @abstractmethod
+    def _record_commit(self, delta: _Delta, version: int) -> None:
+        """The shard has applied `delta` as `version`. Called once, at or before its outcome."""
+
+    @abstractmethod
     def _resolve_delta(self, delta: _Delta, outcome: Outcome) -> None: ...
+
+    @abstractmethod
+    def _release_evidence(self, delta: _Delta) -> None:
+        """Free what `delta` keeps in order to be fitted again, and zero its `evidence_bytes`."""
 
     def _handle_outcome(self, now: float, source: int, outcome: Outcome) -> None:
         write = next(
@@ -404,6 +449,21 @@ class TileWriter(ABC, Generic[_Delta]):
             if source == write.target and not self._context.mesh.is_queued(source, write.tile):
                 self._transmit(now, write, sends_payload=True)
         else:
-            del self._writes[write.tile]
-            self._reader.record_version(write.tile, outcome.version)
-            self._resolve_delta(write.delta, outcome)
+            self._finish_write(now, write, write.delta, outcome)
+
+    def _finish_write(
+        self, now: float, write: _Write[_Delta], delta: _Delta, outcome: Outcome
+    ) -> None:
+        shard = self._get_shard(write.tile)
+        del self._writes[write.tile]
+        self._reader.record_version(write.tile, outcome.version)
+        if outcome.status in (Status.APPLIED, Status.WITHHELD) and not write.is_committed:
+            write.is_committed = True
+            self._record_commit(delta, outcome.version)
+        if outcome.status == Status.WITHHELD:
+            write.timeout_count, write.busy_s = 0, math.inf
+            self._withheld.setdefault(shard, WithheldWrites(now)).add_write(now, write)
+            return
+        if write.is_committed and shard in self._withheld:
+            self._withheld[shard].release_writes()
+        self._resolve_delta(delta, outcome)

@@ -3,6 +3,9 @@
 A delta is acknowledged once it is applied here, and every in-sync member has confirmed its entry
 to this leader after the request arrived and has not restarted since, as far as this leader knows.
 That the entry is committed is not enough: its other holders may have lost their disks.
+
+If those confirmations come from floors that one collapse can destroy, the answer is `WITHHELD`, for
+however long that lasts. Readers see the delta, and its scout keeps the samples.
 """
 
 import math
@@ -24,11 +27,11 @@ from tilemesh.protocol.messages import (
     Submit,
     Withdrawal,
 )
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.replication.admission.grants import Grants
+from tilemesh.replication.admission.spread import is_spread
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.sharding.placer import Placer
+from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
 from tilemesh.replication.storage.shard_log import ShardLog
@@ -65,15 +68,14 @@ class WriteServer:
         self,
         context: ReplicaContext,
         log: ShardLog,
-        placer: Placer,
+        leader: Leader,
         machine: StateMachine,
         tiles: TileStore,
         reads: ReadServer,
     ) -> None:
         self._context = context
         self._log = log
-        self.leader = placer.leader
-        self._placer = placer
+        self.leader = leader
         self._machine = machine
         self._tiles, self._versions = tiles, tiles.versions
         self._reads = reads
@@ -97,9 +99,12 @@ class WriteServer:
             + len(self._queued_bases) * _QUEUED_BASE_BYTES
         )
 
-    def is_held(self, now: float, client: int) -> bool:
-        """Return whether a scout must keep its evidence, since the members fly in one pack."""
-        return client != TABLET_ID and not self._placer.check_spread(now)
+    def check_spread(self, now: float) -> bool:
+        """Return whether deltas may be acknowledged, and set `leader.withheld_at` by that."""
+        leader = self.leader
+        may_acknowledge = is_spread(self._context.plan, leader.list_copy_floors())
+        leader.withheld_at = math.inf if may_acknowledge else min(leader.withheld_at, now)
+        return may_acknowledge
 
     def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
         outcome = self._machine.get_final_outcome(delta)
@@ -119,7 +124,7 @@ class WriteServer:
         elif pending is not None:
             pending.client = client
             self._send_outcome(client, delta, Status.BUSY)
-        elif self.is_held(now, client) or get_epoch(delta.base_version) != self._log.epoch:
+        elif get_epoch(delta.base_version) != self._log.epoch:
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, OutcomeQuery):
             status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY
@@ -157,7 +162,7 @@ class WriteServer:
 
         self.leader.confirm_index(self._log.last_index, reply)
 
-    def handle_applied(self, submit: Submit, outcome: OutcomeRecord) -> None:
+    def handle_applied(self, now: float, submit: Submit, outcome: OutcomeRecord) -> None:
         pending = self._pending.pop(submit.delta_id, None)
         if pending is None:
             return
@@ -167,8 +172,10 @@ class WriteServer:
         self._context.counters["refused"] += outcome.status != Status.APPLIED
         if pending.client is None:
             return
-        if outcome.status != Status.APPLIED or self._is_confirmed(pending, outcome.index):
-            self._send_outcome(pending.client, submit, outcome.status, outcome.version)
+        if outcome.status != Status.APPLIED:
+            self._send_outcome(pending.client, submit, outcome.status)
+        elif self._is_confirmed(pending, outcome.index):
+            self._acknowledge_delta(now, pending.client, submit, outcome)
         else:
             self._confirm_and_acknowledge(pending.client, submit, outcome)
 
@@ -215,7 +222,7 @@ class WriteServer:
         """
         if pending := self._pending.get(delta.delta_id):
             pending.client = client
-        if pending or self.is_held(now, client) or not self._can_append():
+        if pending or not self._can_append():
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, Withdrawal) and delta.epoch == self._log.epoch:
             self.grants.close_grant(now, client, delta.tile)
@@ -311,19 +318,24 @@ class WriteServer:
     ) -> None:
         query = OutcomeQuery(delta.delta_id, delta.tile, delta.base_version)
         if not self.leader.confirm_index(
-            outcome.index,
-            lambda _: self._send_outcome(client, query, Status.APPLIED, outcome.version),
+            outcome.index, lambda now: self._acknowledge_delta(now, client, query, outcome)
         ):
             self._send_outcome(client, query, Status.BUSY)
+
+    def _acknowledge_delta(
+        self, now: float, client: int, delta: Submit | OutcomeQuery, outcome: OutcomeRecord
+    ) -> None:
+        """Every in-sync member has confirmed the entry, and reported its floor in that reply."""
+        status = Status.APPLIED if self.check_spread(now) else Status.WITHHELD
+        self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
+        version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.
+        self._send_outcome(client, delta, status, version)
 
     def _send_outcome(
         self, client: int, delta: Submit | OutcomeQuery, status: Status, version: int | None = None
     ) -> None:
-        if version is None or status != Status.APPLIED:
-            version = self._versions[delta.tile]
-        if status == Status.APPLIED:  # See `ShardLog.is_epoch_applied`.
-            version = replace_epoch(version, self._log.epoch)
-        is_final = status not in (Status.BUSY, Status.UNKNOWN)
+        version = self._versions[delta.tile] if version is None else version
+        is_final = status not in (Status.BUSY, Status.UNKNOWN, Status.WITHHELD)
         self._context.send_message(
             client, Outcome(delta.delta_id, status, version), key=(delta.delta_id, is_final)
         )

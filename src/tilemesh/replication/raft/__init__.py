@@ -11,7 +11,7 @@ is a new voter, whatever its disk holds. Five rules give safety, and none uses a
    A voter refuses a candidate with an older configuration than its own. A leader commits a
    configuration of its own term before any entry.
 4. Only an in-sync member is elected. One that has restarted must also show that its log is as
-   recent as that of another in-sync member.
+   recent as that of an in-sync member that has not restarted, or as those of all in-sync members.
 5. Nothing commits under a sealed configuration, which names the last entry that may be committed.
    In place of 4, any voter whose log holds that entry may be elected.
 

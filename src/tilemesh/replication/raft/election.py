@@ -10,10 +10,6 @@ from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
 
 _MAX_RETRY_S: Final = 12.0
-_THIRD_MEMBER_TIMEOUT_S: Final = 15.0
-"""Two restarted members wait this long for other votes, in case both of their disks are old."""
-_STAGGER_S: Final = 2.0
-"""Candidates that stopped waiting together would split the vote."""
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -81,15 +77,10 @@ class Election:
         )
         self.votes = {host.node_id: create_vote(log, self.request)}
         self._start_s = start_s
-        self._awaits_all_members = is_pre_vote
-        log.first_leaderless_s = min(log.first_leaderless_s, start_s)
-        rank = sum(member < host.node_id for member in log.configuration.in_sync)
-        self._wait_end_s = log.first_leaderless_s + _THIRD_MEMBER_TIMEOUT_S + _STAGGER_S * rank
         self._request_s: dict[int, float] = {}
 
     def send_requests(self, now: float) -> None:
         """Each voter is asked again after its own reply timeout, and later less often."""
-        self._awaits_all_members &= now < self._wait_end_s
         peers, key = self._host.peers, ("vote_request", self._log.group)
         for voter in list_recipient_ids(self._host, self._log.configuration):
             is_due = voter not in self.votes and now >= self._request_s.get(voter, now)
@@ -120,6 +111,8 @@ class Election:
     def has_committed_entries(self) -> bool:
         """After a restart the disk may be old, so the log must be as recent as a current one.
 
+        That is the log of a member that has not restarted, or else the most recent of all in-sync
+        members. No timeout excuses a silent one: it may hold the only disk that is not old.
         A member that never stored its configuration looks empty, but its log must not be ahead.
         """
         log = self._log
@@ -139,8 +132,4 @@ class Election:
         ]
         is_proven = len(pairs) == len(in_sync) or any(voter == sender for voter, sender in pairs)
         are_intact = [quorum.is_intact(voter, sender) for voter, sender in pairs]
-        return (
-            (is_proven or not self._awaits_all_members)
-            and any(are_intact)
-            and quorum.has_current_disk(are_intact, len(in_sync))
-        )
+        return is_proven and any(are_intact) and quorum.has_current_disk(are_intact, len(in_sync))

@@ -94,6 +94,7 @@ class Follower:
             sequence,
             None if is_current and log.incarnation in configuration.voters else log.incarnation,
             None if log.has_backlog else round(100 * self._host.mesh.get_load()),
+            self._host.plan.get_floor(self._host.get_position()[2]),
             self._host.can_store,
             None
             if self._host.node_id in configuration.in_sync

@@ -132,9 +132,9 @@ class Group:
         poll, peers = self._election, self._host.peers
         if poll is None or now - self._leaderless_s < _VOTE_TIMEOUT_S:
             return False
-        others = set(self.log.configuration.in_sync) - {self._host.node_id}
+        others = set(self.log.configuration.in_sync) - poll.votes.keys()
         is_unproven = poll.has_quorum() and not poll.has_committed_entries()
-        return is_unproven and all(peers.is_down(now, member) for member in others)
+        return is_unproven and bool(others) and all(peers.is_down(now, member) for member in others)
 
     def record_waiting_client(self, now: float) -> None:
         """A client that turns to a follower may have timed out at the leader."""

@@ -73,6 +73,8 @@ class Leader:
         self.may_commit = False
         """This leader has committed a configuration that allows commits, and has sealed none."""
         self.has_paused_clients = False
+        self.withheld_at = math.inf
+        """Since when acknowledgements have been withheld; see `admission.spread`."""
         self.first_index = self.propose_command(None)
         self._witness_notice_s, self._witness_notice_index = -math.inf, self.first_index
         self.followers: dict[int, FollowerProgress] = {}
@@ -162,6 +164,12 @@ class Leader:
             and progress.match_index >= index
             and progress.replied_round >= min_round
         )
+
+    def list_copy_floors(self) -> list[int]:
+        """Return the floor of this replica, and those that the in-sync followers have reported."""
+        host = self._host
+        floors = (self.followers[voter.node_id].floor for voter in self._list_in_sync_followers())
+        return [host.plan.get_floor(host.get_position()[2]), *(f for f in floors if f is not None)]
 
     def can_commit(self, now: float) -> bool:
         return self.is_stored(0) and not any(self.is_late(now, v.node_id) for v in self._awaited)

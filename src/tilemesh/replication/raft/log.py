@@ -1,7 +1,6 @@
 """One group's durable state on one replica: its log, its term and its configuration."""
 
 import bisect
-import math
 from abc import ABC, abstractmethod
 from array import array
 from collections.abc import Iterator
@@ -46,8 +45,6 @@ class Log(ABC, Generic[Command]):
         self._random = random
         self.last_index = 0
         self.commit_index = 0
-        self.first_leaderless_s = math.inf
-        """When the search for a leader began in which this incarnation first stood."""
         self.announced_commit = (0, 0)
         """The term and the commit index of the latest leader, whether or not the entry is here."""
         self._term_starts = [0]

@@ -120,6 +120,8 @@ class AppendReply(GroupMessage, frozen=True, tag=34):
     """None if it is the incarnation that the configuration `sequence` names."""
     load_percent: Unsigned | None
     """Of the sender's radio. None if it has too many entries to apply to take the leadership."""
+    floor: Unsigned
+    """Where the sender is."""
     can_store: bool = True
     """False while the sender's disk refuses writes."""
     free_bytes: Unsigned | None = None

@@ -51,6 +51,8 @@ class FollowerProgress:
     sequence: int = 0
     """With `match_index`, what `incarnation` has confirmed."""
     load_percent: int | None = None
+    floor: int | None = None
+    """As of the reply to `replied_round`."""
     is_retrying: bool = False
     """A request has timed out since the last reply."""
     can_store: bool = True
@@ -102,6 +104,8 @@ class FollowerProgress:
         self.can_store, self.is_retrying = reply.can_store, False
         self.free_bytes = reply.free_bytes
         is_new = reply.round > self.replied_round
+        if reply.round >= self.replied_round:
+            self.floor = reply.floor
         self.sequence = max(self.sequence, reply.sequence)
         if reply.match_index > self.match_index and self.replied_round:
             self.advanced_s = self.waiting_s = now

@@ -142,7 +142,11 @@ def _has_complete_log(
     return (
         not in_sync
         or any(responders.get(voter.node_id) == voter for voter in in_sync)
-        or (any(are_intact) and quorum.has_current_disk(are_intact, len(in_sync)))
+        or (
+            len(are_intact) == len(in_sync)
+            and any(are_intact)
+            and quorum.has_current_disk(are_intact, len(in_sync))
+        )
     )
 
 

@@ -11,6 +11,7 @@ from typing import Final
 
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.admission.spread import is_spread
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
@@ -53,12 +54,9 @@ _CRITICAL_HOST_COST: Final = 1.5 * _FROZEN_COST
 _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
 
-_SPREAD_TIMEOUT_S: Final = 45.0
-"""Writes wait at most this long for members that one collapse of two floors cannot destroy."""
 _SPREAD_DELAY_S: Final = 4.0
 """Members in flight often spread out by themselves. After this long, a landed one is taken."""
 _POSITION_AGE_S: Final = 12.0
-_COLLAPSE_FLOOR_COUNT: Final = 2
 
 _MOVE_ENTRY_COUNT: Final = 30
 """A move of the leadership costs as much as a detour of one range for this many entries."""
@@ -100,32 +98,11 @@ class Placer:
         self._is_repairing = False
         self._overload_s = math.inf
         self._overload_index = 0
-        self._held_s = math.inf
-        """Since when writes have been waiting for the members to spread out."""
-
-    def check_spread(self, now: float) -> bool:
-        """Return whether a new write may start. If not, the members are moved for it."""
-        context, configuration = self._context, self._log.configuration
-        members = configuration.in_sync or self._reconfigurer.target.members
-        if not self._needs_spread(self._locate_replicas(now, members)):
-            self._held_s = math.inf
-            return True
-        if now - self._held_s > _SPREAD_TIMEOUT_S:
-            return True
-        relays = [r for r in context.mesh.list_relays() if r.node_id <= context.replica_count]
-        is_flying = not context.mesh.is_landed() or not all(
-            relay.is_landed for relay in relays if relay.cost < math.inf
-        )
-        candidates = [r.node_id for r in relays if r.cost < math.inf]
-        if not is_flying and self._needs_spread(self._locate_replicas(now, candidates)):
-            return True
-        self._held_s = min(self._held_s, now)
-        return False
 
     def poll(self, now: float) -> None:
         members, witnesses = self._reconfigurer.target
         has_loss = any(self._is_unusable(now, replica) for replica in members[1:] + witnesses)
-        is_urgent = has_loss or now - _SPREAD_TIMEOUT_S < self._held_s <= now
+        is_urgent = has_loss or self.leader.withheld_at <= now
         if now - self._planned_s >= (_REPAIR_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S):
             self._planned_s = now
             self._plan_target(now)
@@ -186,11 +163,7 @@ class Placer:
         return floors
 
     def _needs_spread(self, floors: dict[int, int]) -> bool:
-        """Return whether one collapse would take all of `floors`, and leave half the building."""
-        plan = self._context.plan
-        floor_count = min(_COLLAPSE_FLOOR_COUNT, len(plan.floor_levels_m) // 2)
-        span = max(floors.values()) - min(floors.values())
-        return plan.placement == "across_floors" and span < floor_count
+        return not is_spread(self._context.plan, floors.values())
 
     def _plan_target(self, now: float) -> None:
         context, previous = self._context, self._reconfigurer.target
@@ -207,11 +180,11 @@ class Placer:
         located = self._locate_replicas(now, relays)
         located = {n: f for n, f in located.items() if n in previous.members or relays[n].is_landed}
         is_held = (
-            now - self._held_s > _SPREAD_DELAY_S
+            now - self.leader.withheld_at > _SPREAD_DELAY_S
             and self._needs_spread(self._locate_replicas(now, previous.members))
             and not self._needs_spread(located)
         )
-        # `_SHARED_HOST_COST` exceeds `_FLOOR_COST`, and would undo the move that released writes.
+        # `_SHARED_HOST_COST` exceeds `_FLOOR_COST`, and would undo the move that ended withholding.
         keeps_spread = (
             bool(context.plan.node_hosts)
             and not is_frozen

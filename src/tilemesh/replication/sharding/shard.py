@@ -53,7 +53,6 @@ _MAX_UNAPPLIED_COUNT: Final = 96
 """A new leader takes no write before it is this close, since it tracks each unapplied delta."""
 _ANNOUNCED_ENTRY_COUNT: Final = 12
 """A new leader spares the writers of this many last entries their timeouts at the former one."""
-_PAUSE_S: Final = 15
 _REPAIR_PAUSE_S: Final = 6
 _PAUSE_REPEAT_S: Final = 1.0
 _MAX_PAUSED_COUNT: Final = 64
@@ -117,6 +116,10 @@ class Shard:
     @property
     def is_readable(self) -> bool:
         return not self.group.is_recovering and self.group.is_member and self.log.is_epoch_applied
+
+    @property
+    def is_withholding(self) -> bool:
+        return self.group.leader is not None and self.group.leader.withheld_at < math.inf
 
     @property
     def has_writers(self) -> bool:
@@ -216,8 +219,7 @@ class Shard:
         group.run_timers(now)
         if placer := self._get_placer():
             placer.poll(now)
-            is_open = self.log.configuration.sealed_end is None
-            if self._paused_s and is_open and placer.check_spread(now):
+            if self._paused_s and self.log.configuration.sealed_end is None:
                 self._announce_leadership(self._paused_s)
                 self._paused_s.clear()
                 placer.leader.has_paused_clients = False
@@ -227,6 +229,8 @@ class Shard:
             self._context.send_message(
                 TABLET_ID, self.create_report(), key=("copy", self.log.group)
             )
+        if self._writes and self.is_withholding:
+            self._writes.check_spread(now)
         if self._writes:
             self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
 
@@ -349,24 +353,22 @@ class Shard:
         if self._writes and self._writes.leader is not leader:
             self._writes = None
         unapplied_count = self.log.last_index - self.log.record.applied_index
-        placer = self._get_placer()
-        if placer and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
+        if leader and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
             self._writes = WriteServer(
-                self._context, self.log, placer, self._machine, self._tiles, self._reads
+                self._context, self.log, leader, self._machine, self._tiles, self._reads
             )
             self._announce_leadership(self._list_last_writers())
         return self._writes
 
     def _pause_client(self, now: float, client: int, writes: WriteServer) -> bool:
-        """Return whether a scout must wait, for the members to spread out or for a repair."""
+        """Return whether a scout must wait for a repair."""
         is_sealed = bool(self.log.configuration.sealed_end) and client != TABLET_ID
-        is_held = is_sealed or writes.is_held(now, client)
-        writes.leader.has_paused_clients |= is_held
-        if is_held and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
-            self._announce_leadership([client], _REPAIR_PAUSE_S if is_sealed else _PAUSE_S)
+        writes.leader.has_paused_clients |= is_sealed
+        if is_sealed and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
+            self._announce_leadership([client], _REPAIR_PAUSE_S)
             if len(self._paused_s) < _MAX_PAUSED_COUNT:
                 self._paused_s[client] = now
-        return is_held
+        return is_sealed
 
     def _list_last_writers(self) -> set[int]:
         log = self.log
@@ -414,7 +416,7 @@ class Shard:
                 counts[-1][1] += 1
                 context.counters["applied"] += 1
             if self._writes:
-                self._writes.handle_applied(submit, outcome)
+                self._writes.handle_applied(now, submit, outcome)
         if self._machine.epoch != epoch:  # It is a part of every version.
             changed_tiles.update(context.placement.get_tiles(self.log.group))
 

@@ -1,0 +1,35 @@
+"""One shard's committed deltas whose acknowledgements are withheld, and when to ask about them.
+
+They occupy no tile and no write slot. One query stands for all of them, at a growing interval.
+Once the shard acknowledges any delta, all of them are due.
+"""
+
+import math
+from typing import Final, Generic, TypeVar
+
+_MIN_QUERY_INTERVAL_S: Final = 4.0
+_MAX_QUERY_INTERVAL_S: Final = 30.0
+_QUERY_INTERVAL_FRACTION: Final = 0.5
+"""Of the time for which the shard has been withholding."""
+
+_Write = TypeVar("_Write")
+
+
+class WithheldWrites(Generic[_Write]):
+    def __init__(self, now: float) -> None:
+        self.writes: list[_Write] = []
+        self._withheld_at = now
+        self.query_at = math.inf
+
+    @property
+    def is_released(self) -> bool:
+        return self.query_at == -math.inf
+
+    def add_write(self, now: float, write: _Write) -> None:
+        """The answer to a new delta says as much as that to a query, and so postpones it."""
+        self.writes.append(write)
+        interval_s = _MIN_QUERY_INTERVAL_S + _QUERY_INTERVAL_FRACTION * (now - self._withheld_at)
+        self.query_at = now + min(interval_s, _MAX_QUERY_INTERVAL_S)
+
+    def release_writes(self) -> None:
+        self.query_at = -math.inf

@@ -1,0 +1,104 @@
+"""Scouts and the tablet while shards commit, but withhold their acknowledgements."""
+
+from collections import Counter
+
+import pytest
+
+from testbed.nodes.recoveries import approve_stalls, find_busiest_shard
+from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.protocol.messages import Outcome, OutcomeQuery, Status
+from tilemesh.replication.raft.leader import Leader
+
+SWARM = ("swarm.replicas=5", "swarm.drones=9")
+
+
+@pytest.fixture
+def floors(monkeypatch):
+    """The floors that every leader takes its members to be on."""
+    floors = [0]
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: floors)
+    return floors
+
+
+def count_samples(swarm):
+    statuses = (swarm.get_node(scout).get_status() for scout in swarm.scout_ids)
+    return sum((Counter(status["samples"]) for status in statuses), Counter())
+
+
+def list_withheld_ids(swarm):
+    outcomes = (envelope.message for envelope in swarm.list_deliveries(Outcome))
+    return {str(outcome.delta_id) for outcome in outcomes if outcome.status == Status.WITHHELD}
+
+
+def test_tablet_gets_all_evidence_while_scouts_keep_it_and_rarely_ask(start_swarm, floors):
+    swarm = start_swarm(*SWARM, "drain_s=400")
+    swarm.run_for(180)
+    submits = swarm.read_history("submit")
+    assert not swarm.read_history("ack")
+    assert max(Counter((s["node"], s["tile"]) for s in submits if s["sample_count"]).values()) > 1
+    versions = {tile: version for tile, (version, *_) in swarm.read_tablet_map().items()}
+    assert versions == Counter(submit["tile"] for submit in submits)
+    assert count_samples(swarm)["buffered"] >= sum(submit["sample_count"] for submit in submits)
+
+    swarm.deliveries.clear()
+    swarm.run_for(60)
+    query_counts = Counter(
+        (query.source, swarm.placement.tile_shards[query.message.tile])
+        for query in swarm.list_deliveries(OutcomeQuery)
+    )
+    assert 1 <= max(query_counts.values()) <= 3
+
+    floors.append(1)
+    swarm.drain()
+    acknowledged_ids = [ack["delta"] for ack in swarm.read_history("ack")]
+    assert sorted(acknowledged_ids) == sorted(s["delta"] for s in swarm.read_history("submit"))
+    assert not count_samples(swarm)["shed"]
+    assert audit_run(swarm.mission.directory.path).violations == []
+
+
+def lose_withheld_deltas(swarm, floors):
+    """Destroy the members of a shard, recover it, and return the ids of the refused deltas."""
+    for member in find_busiest_shard(swarm)[1]:
+        swarm.simulator.kill_node(member)
+    floors.append(1)
+    swarm.run_for(55)
+    assert approve_stalls(swarm)
+    swarm.run_for(90)
+    outcomes = swarm.read_history("ack") + swarm.read_history("refuse")
+    assert sorted(o["delta"] for o in outcomes) == sorted(
+        submit["delta"] for submit in swarm.read_history("submit")
+    )
+    return {refusal["delta"] for refusal in swarm.read_history("refuse")}
+
+
+def test_samples_of_lost_withheld_deltas_are_submitted_again_once(start_swarm, floors):
+    swarm = start_swarm(*SWARM)
+    swarm.accept_delivery = lambda e: not type(e.message).__name__.startswith("FeedViews")
+    swarm.run_for(60)
+    withheld_ids = list_withheld_ids(swarm)
+    written_tiles = {submit["tile"] for submit in swarm.read_history("submit")}
+    lost_ids = lose_withheld_deltas(swarm, floors) & withheld_ids
+    replaced_ids = Counter(d for submit in swarm.read_history("submit") for d in submit["replaces"])
+    assert len(lost_ids & replaced_ids.keys()) > 5
+    assert set(replaced_ids.values()) == {1}
+    assert {tile for tile, (v, _) in swarm.read_tiles().items() if v % 10**6} >= written_tiles
+    assert not count_samples(swarm)["shed"]
+
+
+def test_released_samples_count_as_shed_only_if_their_delta_is_lost(start_swarm, floors):
+    swarm = start_swarm(*SWARM)
+    swarm.run_for(60)
+    for scout in map(swarm.get_node, swarm.scout_ids):
+        memory_bytes = scout.get_memory_bytes()
+        scout._available_memory_bytes, limit_bytes = 0, scout._available_memory_bytes
+        scout._enforce_memory_limit(swarm.now)
+        scout._available_memory_bytes = limit_bytes
+        assert scout._writer.list_withheld_deltas()
+        assert not any(delta.samples for delta in scout._writer.list_withheld_deltas())
+        assert scout.get_memory_bytes() < memory_bytes
+    shed_count = count_samples(swarm)["shed"]
+    assert lose_withheld_deltas(swarm, floors)
+    counts = count_samples(swarm)
+    assert counts["shed"] > shed_count
+    assert counts["applied"] > 0
+    assert counts.pop("observed") == counts.total()
