@@ -11,6 +11,7 @@ from typing import NamedTuple
 import numpy as np
 
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
@@ -162,7 +163,8 @@ class FakeState:
     version: int
     digest: int
     nbytes = 20_000
-    tick_table = np.zeros(1)
+    tick_table = np.zeros((1, CELL_COUNT), np.uint32)
+    restored_tick = 0
 
     @staticmethod
     def create_blank():

@@ -9,7 +9,7 @@ import pytest
 
 from testbed.exploration.worlds import create_plan
 from tilemesh.exploration.deployment import plan_first_goals
-from tilemesh.exploration.sector_table import Digest, SectorTable, Update
+from tilemesh.exploration.sector_table import CLAIM_LIFETIME_S, Digest, SectorTable, Update
 from tilemesh.exploration.sectors import COMPLETE, FLAG_COUNT, SEEN_OCTANTS, is_finished
 from tilemesh.model.kernel import ignore_operations
 
@@ -108,3 +108,13 @@ def test_first_goals_are_in_the_box_with_a_station_on_the_nearest_floors(seed):
     assert ((goals > 0) & (goals < np.multiply(shape, (4, 4, 3)))).all()
     floors = {plan.get_floor(z) for z in goals[1 : replica_count + 1, 2]}
     assert floors == set(range(min(replica_count, shape[2])))
+
+
+@pytest.mark.parametrize("now", [65_490, 65_520, 19 * 3600, 7 * 86_400])
+def test_claim_keeps_its_expiry_after_16_bits_of_seconds(now):
+    scout, relay, other = create_nodes(3)
+    scout.claim_sector(now, 5, 8)
+    relay.merge_update(now + 1, create_report(scout, now))
+    pull_update(other, relay, now=now + 20)
+    assert other.claimed_sectors[5] == 8
+    assert other.claim_expiry_s[5] == now + CLAIM_LIFETIME_S

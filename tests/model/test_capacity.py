@@ -111,10 +111,10 @@ def test_one_delta_of_dense_racking_maps_every_new_patch():
 
 
 @pytest.mark.parametrize("model_hash", MODEL.accepted_hashes)
-def test_only_deltas_of_earlier_releases_replay_into_a_fixed_table(model_hash):
+def test_only_deltas_of_the_first_three_releases_replay_into_a_fixed_table(model_hash):
     random, state = np.random.default_rng(0), BLANK
     for _ in range(2):
         content = Content(DELTA_KIND, create_random_codes(random, DELTA_KIND, 700))
         payload = CODEC.encode(content, NO_REFERENCE)
         state = MODEL.select_release(model_hash).merge_delta(state, BLANK_BASE, payload)
-    assert (state.slot_count > 1024) == (model_hash == MODEL.model_hash)
+    assert (state.slot_count > 1024) == (model_hash in MODEL.accepted_hashes[:2])

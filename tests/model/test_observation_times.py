@@ -3,9 +3,11 @@
 import contextlib
 
 import msgspec
+import numpy as np
 import pytest
 
 from testbed.model.decks import (
+    ABOVE_DECK,
     BLANK,
     DECK,
     HOLED_DECK,
@@ -26,9 +28,12 @@ from testbed.model.rooms import (
     measure_area,
     measure_centred_area,
 )
+from testbed.model.scenes import GRID, create_floor, render_frames
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.protocol.geometry import CELL_FREE
 
 
@@ -114,3 +119,45 @@ def test_scout_finds_an_opening_only_in_a_holed_deck(sensor):
     is_open = observe(HOLED_DECK, 10, **sensor).find_open_cells(0, 2)
     assert is_open[3:5, 3:5].all()
     assert is_open.sum() == is_open[2:6, 2:6].sum()
+
+
+@pytest.mark.parametrize("start_s", [65_450, 19 * 3600, 7 * 86_400 - 200])
+def test_evidence_is_ordered_for_a_week(start_s):
+    state = BLANK
+    for scene, time_s, is_covered in (
+        (DECK, 10, True),
+        (HOLED_DECK, 100, False),
+        (DECK, 80, False),
+        (DECK, 120, True),
+    ):
+        store = observe(scene, start_s + time_s)
+        assert store.pack_buffer()
+        state = TileState.from_bytes(write_store(store, state).to_bytes())
+        assert (
+            (measure_hole_cover(state)[0] > 2.2)
+            if is_covered
+            else measure_hole_cover(state) == (0, 0)
+        )
+    assert 0 <= start_s + 120 - get_observation_time(state) < 4
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_merge_does_not_depend_on_the_origin_of_time(seed):
+    """Scouts round ticks to 4 s, so the shift is a multiple of that."""
+    random = np.random.default_rng(seed)
+    scenes = [(DECK, HOLED_DECK, [create_floor(-9)])[index] for index in random.integers(3, size=3)]
+    times_s, shift_s = random.integers(300, size=3), 4 * int(random.integers(16_350, 151_100))
+    states, sizes = [BLANK, BLANK], [0, 0]
+    for scene, time_s in zip(scenes, times_s, strict=True):
+        frames = render_frames(scene, ABOVE_DECK, seed)
+        for index, state in enumerate(states):
+            store = SampleStore(GRID)
+            for frame in frames:
+                store.add_frame(frame, time_s=time_s + index * shift_s)
+            base, payload = fit_delta(store, state)
+            states[index] = MODEL.merge_delta(state, base, payload) if payload else state
+            sizes[index] = len(payload)
+        assert sizes[1] - sizes[0] <= 8, "only the first tick of each of two sections grows"
+    early, late = states
+    assert early.data == late.data != BLANK.data
+    assert (late.tick_table == (early.tick_table + shift_s) * (early.tick_table > 0)).all()

@@ -44,3 +44,13 @@ def test_bay_behind_a_narrow_opening_is_requested():
             cells[7, 3:5, 3:5] = CELL_FREE
         gaps.record_cells(tile, cells)
     assert [tiles for now in range(600) if (tiles := gaps.pop_due_tiles(now))] == [[0]] * 2
+
+
+def test_cell_that_becomes_unknown_is_requested_only_after_a_recovery():
+    gaps, cells = MapGaps(create_plan((8, 8, 2))), np.full(TILE_CELLS, CELL_FREE, np.uint8)
+    for now, epoch, expected in ((0, 0, []), (5, 1, [9]), (10, 1, []), (65, 1, [9])):
+        gaps.record_epoch(9, epoch)
+        gaps.record_cells(9, cells)
+        cells[now // 5 % 8, 0, 0] = CELL_UNKNOWN if now <= 10 else CELL_FREE
+        gaps.record_cells(9, cells)
+        assert gaps.pop_due_tiles(now) == expected

@@ -52,6 +52,6 @@ measured, is that a slab which lies level across a whole tile counts as a deck, 
 an expected failure. A low deck that does not span its tile [still counts as an obstacle](small-fallen-deck-counted-as-an-obstacle.md). Another expected failure, a view without
 `observed_s`, is of the model alone: the tablet and the replicas date every view that they restore.
 
-**Tests.** `tests/model/test_undated_view_evidence.py` merges in both orders; its 16 cases of rubble kept 0 to 34% of it before.
-Also `tests/model/test_backlog_after_view_merge.py`, `test_older_delta_leaves_the_rubble_of_the_view` and
+**Tests.** `tests/model/test_restored_views.py` merges in both orders; its 16 cases of rubble kept 0 to 34% of it before.
+Also `tests/model/test_restored_views.py`, `test_older_delta_leaves_the_rubble_of_the_view` and
 `test_restarted_tablet_dates_its_views_by_their_observation`.

@@ -1,4 +1,4 @@
-# After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop (partly open)
+# After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop
 
 **Found by** an independent test of [the rule for tall rubble](merged-view-and-backlog-lose-rubble.md), with the model alone.
 
@@ -17,4 +17,5 @@ The tops of 16 random blocks are kept in all 64 combinations, as before. A block
 sides. No fix was tried. If the backlog has the deck on the column, a cap of 0.8 x 0.8 m stays on that column, as it did before the rule
 for tall rubble. The fallen roof of a small hut would count as a block's top.
 
-**Tests.** `tests/model/test_decks_after_view_merge.py`, of which 12 cases failed before. The low deck is an expected failure.
+**Tests.** `tests/model/test_restored_views.py`, of which 12 cases failed before. 
+The rule was later [replaced](../decisions/undated-views.md), which also fixed the low deck.

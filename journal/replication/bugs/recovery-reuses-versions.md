@@ -72,4 +72,4 @@ not its follower.
 ## Tests
 
 `tests/nodes/test_recovery.py`, `tests/replication/test_override.py`, `tests/replication/test_recovery_search.py` and
-`tests/model/test_view_merge.py`.
+`tests/model/test_restored_views.py`.

@@ -44,7 +44,7 @@ from tilemesh.protocol.stations import estimate_flight_s
 
 CLAIM_LIFETIME_S: Final = 35
 _WORD: Final = np.dtype("<u2")
-_MAX_WORD: Final = 0xFFFF
+_WORD_RANGE: Final = 1 << 16
 _PAGE_SIDE: Final = 4
 _LAYER_DISTANCE: Final = 5.0
 """In sector widths, for the relevance of another layer."""
@@ -62,7 +62,7 @@ _PAGE_OPERATIONS: Final = 100
 _DEFLATE_WINDOW_BITS: Final = -9
 """The smallest window, and no header."""
 
-Word = Annotated[int, msgspec.Meta(ge=0, le=_MAX_WORD)]
+Word = Annotated[int, msgspec.Meta(ge=0, lt=_WORD_RANGE)]
 
 
 class Digest(msgspec.Struct, frozen=True, array_like=True):
@@ -104,7 +104,9 @@ class SectorTable:
         launch_s = np.arange(len(goals)) * plan.navigation.launch_interval_s
         expiry_s = launch_s + estimate_flight_s(plan, plan.entrance, goals) + CLAIM_LIFETIME_S
         expiry_s[: plan.replica_count + 1] = 0
-        self.claim_expiry_s = expiry_s.clip(0, _MAX_WORD).astype(np.uint16)
+        self._expiry_offsets_s = expiry_s.clip(0, _WORD_RANGE - 1).astype(np.uint16)
+        """From `_expiry_origin_s`, which advances so that 16 bits suffice; 0 means no claim."""
+        self._expiry_origin_s = 0
         width, depth, layer_count = grid.shape
         sectors = np.pad(
             np.arange(grid.sector_count, dtype=np.uint16).reshape(layer_count, depth, width),
@@ -121,6 +123,11 @@ class SectorTable:
         return 4000 + 4 * len(self.flags) + 4 * len(self.claimed_sectors) + 33 * self._page_count
 
     @property
+    def claim_expiry_s(self) -> Integers:
+        """By node, when its claim expires; 0 if it has had none."""
+        return self._expiry_offsets_s + self._expiry_origin_s * (self._expiry_offsets_s > 0)
+
+    @property
     def _page_count(self) -> int:
         return len(self._page_sectors)
 
@@ -131,8 +138,7 @@ class SectorTable:
         return has_rooms(self.flags) or has_rare_openings(self.grid, self.flags)
 
     def claim_sector(self, now: float, node_id: int, sector: int) -> None:
-        self.claimed_sectors[node_id] = sector
-        self.claim_expiry_s[node_id] = min(max(now, 0) + CLAIM_LIFETIME_S, _MAX_WORD)
+        self._store_claim(node_id, sector, int(max(now, 0)) + CLAIM_LIFETIME_S)
 
     def reopen_sectors(self, sectors: Iterable[int]) -> None:
         """Replace `reopened_sectors`, which become unexplored. Their known ways stay."""
@@ -174,7 +180,8 @@ class SectorTable:
         page_limit = _MAX_PAGE_COUNT if len(pages) > _OPEN_DIGEST_PAGE_COUNT else _OPEN_PAGE_COUNT
         pages = pages[_select_largest(relevance, gains >= _MIN_VERSION_GAIN, page_limit)]
         distances = self.measure_distances(digest.focus, self.claimed_sectors)
-        is_announced = (now < self.claim_expiry_s) & (self.claim_expiry_s <= now + CLAIM_LIFETIME_S)
+        expiry_s = self.claim_expiry_s
+        is_announced = (now < expiry_s) & (expiry_s <= now + CLAIM_LIFETIME_S)
         is_finished = self._find_finished_sectors()
         is_page_finished, is_finished = is_finished.all(axis=1), is_finished[nearest_pages]
         has_more_sectors = is_finished.sum() > digest.finished_sector_count
@@ -199,11 +206,15 @@ class SectorTable:
                 self.flags[self._page_sectors[bits > 0]] |= HEARSAY
         self.flags[_decode_rows(update.openings, 1, self.grid.sector_count)] |= OPEN << 2
         self.flags[self.reopened_sectors] = reopened_flags
-        for scout, sector, expiry_s in _decode_rows(update.claims, 3, len(self.claimed_sectors)):
-            is_assumed = self.claim_expiry_s[scout] > now + CLAIM_LIFETIME_S
-            is_newer = is_assumed or expiry_s > self.claim_expiry_s[scout]
+        claims = _decode_rows(update.claims, 3, len(self.claimed_sectors))
+        for scout, sector, low_bits in claims.tolist():
+            # A claim carries 16 bits of its expiry, which is the nearest such time to `now`.
+            expiry_s = low_bits + _WORD_RANGE * max(0, round((now - low_bits) / _WORD_RANGE))
+            held_expiry_s = self._expiry_origin_s + int(self._expiry_offsets_s[scout])
+            is_assumed = held_expiry_s > now + CLAIM_LIFETIME_S
+            is_newer = is_assumed or expiry_s > held_expiry_s
             if is_newer and sector < self.grid.sector_count:
-                self.claimed_sectors[scout], self.claim_expiry_s[scout] = sector, expiry_s
+                self._store_claim(scout, sector, expiry_s)
 
     def measure_distances(self, focus: int, sectors: Words, offset: float = 0) -> Doubles:
         """Return the distances in sector widths from `focus` to `sectors`, moved by `offset`."""
@@ -212,6 +223,14 @@ class SectorTable:
         dx, dy = columns + offset - focus % width, rows % depth + offset - focus // width % depth
         dz = _LAYER_DISTANCE * (rows // depth - self.grid.get_layer(focus))
         return np.asarray(np.sqrt(dx * dx + dy * dy + dz * dz))
+
+    def _store_claim(self, node_id: int, sector: int, expiry_s: int) -> None:
+        offsets_s = self._expiry_offsets_s
+        if (shift_s := expiry_s - self._expiry_origin_s - _WORD_RANGE + 1) > 0:
+            offsets_s[:] = np.maximum(offsets_s.astype(np.int64) - shift_s, offsets_s > 0)
+            self._expiry_origin_s += shift_s
+        self.claimed_sectors[node_id] = sector
+        offsets_s[node_id] = max(expiry_s - self._expiry_origin_s, 1)
 
     def _list_nearest_pages(self, focus: int) -> Integers:
         self._charge(_PAGE_OPERATIONS * self._page_count)
@@ -251,7 +270,8 @@ class SectorTable:
         return _encode_rows(sectors) if is_rare else b""
 
     def _encode_claims(self, scouts: Integers) -> bytes:
-        return _encode_rows(scouts, self.claimed_sectors[scouts], self.claim_expiry_s[scouts])
+        low_bits = self.claim_expiry_s[scouts].astype(np.uint16)
+        return _encode_rows(scouts, self.claimed_sectors[scouts], low_bits)
 
 
 @compile_kernel

@@ -21,6 +21,7 @@ from tilemesh.model.codec.tile_codec import NO_REFERENCE, Codec, Content
 from tilemesh.model.field import (
     observation_times,
     open_holes,
+    restored_views,
     retraction,
     small_holes,
     training,
@@ -35,11 +36,19 @@ from tilemesh.model.field.layout import PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.open_holes import LEVEL_KEYS
+from tilemesh.model.field.restored_views import Ordering, Source
 from tilemesh.model.field.site_codes import BLANK_CODES, DELTA_KIND, SiteCodes
-from tilemesh.model.field.tile_state import FORMAT_VERSION, TIMED_VERSION, TileState, compute_digest
-from tilemesh.model.field.view_difference import compute_view_difference, deduplicate_weights
+from tilemesh.model.field.tile_state import (
+    FORMAT_VERSION,
+    THIN_CELL_VERSION,
+    TIMED_VERSION,
+    TileState,
+    compute_digest,
+)
+from tilemesh.model.field.view_difference import deduplicate_weights
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
+from tilemesh.model.legacy import view_ordering
 from tilemesh.model.merge_rules import load_merge_rule
 from tilemesh.model.sampling import coverage, mapped_tile
 from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
@@ -102,19 +111,22 @@ class SceneModel:
         textured_name = f"{name} {self._weights.appearance_digest}"
         names = (
             f"{textured_name} {FORMAT_VERSION}",
+            f"{textured_name} {THIN_CELL_VERSION}",
             f"{textured_name} {TIMED_VERSION}",
             textured_name,
             name,
         )
         self.accepted_hashes = tuple(compute_digest(item.encode()) for item in names)
-        """Also those of the releases without thin cells, observation times or appearance."""
+        """Also those of the earlier releases, the newest first."""
         self.model_hash = self.accepted_hashes[0]
-        self._is_latest_release = True
+        self._ordering: Ordering = restored_views
+        self._can_grow_table = True
 
     def select_release(self, model_hash: int) -> "SceneModel":
         """Return a model that merges as the release of the accepted `model_hash` did."""
         model = copy.copy(self)
-        model._is_latest_release = model_hash == self.model_hash
+        model._ordering = restored_views if model_hash == self.model_hash else view_ordering
+        model._can_grow_table = model_hash in self.accepted_hashes[:2]
         return model
 
     def create_state(self) -> TileState:
@@ -208,7 +220,8 @@ class SceneModel:
 
         If `is_in_view`, `state` has merged a view that includes the delta, and that view prevails.
         """
-        return self._merge_decoded(state, base, self.decode_delta(payload, base), is_in_view)
+        source = Source.DELTA_IN_VIEW if is_in_view else Source.DELTA
+        return self._merge_decoded(state, base, self.decode_delta(payload, base), source)
 
     def merge_view(
         self,
@@ -222,9 +235,8 @@ class SceneModel:
         """Return `state` with the difference of `view` from `ancestor`, an earlier `state`."""
         geometry = self._build_geometry(ancestor, Quality.EVIDENCE)
         base = TileView(Quality.EVIDENCE, geometry, thin_cells=ancestor.thin_cells)
-        view_tick = observation_times.convert_to_tick(observed_s)
-        keys, codes, times = compute_view_difference(
-            base, ancestor.tick_table, view, is_newer=is_newer, view_tick=view_tick
+        state, keys, codes, times = self._ordering.convert_view(
+            state, ancestor, base, view, is_newer=is_newer, observed_s=observed_s
         )
         self._charge_operations(2 * _RETRACTION_CODING_OPERATIONS)
         blocks = view.appearance.copy_blocks()
@@ -232,10 +244,10 @@ class SceneModel:
         step = view.appearance.step
         appearance = Appearance.from_blocks(step, blocks) if step else Appearance()
         delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times, view.thin_cells)
-        return self._merge_decoded(state, base, delta)
+        return self._merge_decoded(state, base, delta, Source.VIEW)
 
     def _merge_decoded(
-        self, state: TileState, base: TileView, delta: DecodedDelta, is_in_view: bool = False
+        self, state: TileState, base: TileView, delta: DecodedDelta, source: Source
     ) -> TileState:
         keys, remaining_base, codes, appearance, times, thin_cells, pose_error, _ = delta
         state = replace(state, pose_error=state.pose_error.merge_error(pose_error))
@@ -247,12 +259,14 @@ class SceneModel:
                 times = times._replace(patch_ticks=times.patch_ticks[is_patch_kept])
             keys = keys[is_kept]
         state = replace(state, thin_cells=state.thin_cells | thin_cells)
-        table, data = state.appearance, state.data
+        table, data, is_in_view = state.appearance, state.data, source is Source.DELTA_IN_VIEW
         if times is not None:
             self._charge_operations(observation_times.ORDERING_OPERATIONS)
+            if state.restored_tick:
+                self._charge_operations(_GAP_REMOVAL_OPERATIONS)
             if is_in_view:
                 codes, times = observation_times.remove_contradictions(state, codes, times)
-            state, keys, codes = observation_times.order_delta(state, base, keys, codes, times)
+            state, keys, codes = self._ordering.order_delta(state, base, keys, codes, times, source)
         has_removals = len(keys) > 0 or state.data != data
         if state.data != data:
             self._charge_operations(_GAP_REMOVAL_OPERATIONS)
@@ -263,7 +277,7 @@ class SceneModel:
             site_operations = 600 * codes.site_count + 20 * base.codes.site_count
             self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
             merged = merge_codes(
-                state, remaining_base, codes, self._rule, can_grow=self._is_latest_release
+                state, remaining_base, codes, self._rule, can_grow=self._can_grow_table
             )
             state = deduplicate_weights(state, merged) if is_in_view else merged
         if len(delta.hole_keys) and delta.times is not None:

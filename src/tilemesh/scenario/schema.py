@@ -14,7 +14,7 @@ from tilemesh.protocol.mission import NavigationSpec, OdometryKind, RadioSpec
 
 MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
-MAX_DURATION_S: Final = 86_400
+MAX_DURATION_S: Final = 7 * 86_400
 MIN_REPLICA_COUNT: Final = 3
 MESH_SUFFIXES: Final = (".dae", ".drc", ".glb", ".gltf", ".obj", ".ply", ".stl")
 BAG_SUFFIXES: Final = (".bag", ".db3", ".mcap")

@@ -14,9 +14,10 @@ from tilemesh.kernels import compile_kernel
 from tilemesh.model.codec.sections import decode_msgpack
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.layout import CELL_COUNT, PATCH_COUNT
-from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes, Ticks
+from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes
 from tilemesh.model.field.retraction import FIRST_CELL_KEY
 from tilemesh.model.field.site_codes import SiteCodes
+from tilemesh.model.field.tile_state import Ticks
 from tilemesh.model.kernel import Integers, Records
 from tilemesh.protocol.geometry import CELL_FREE
 

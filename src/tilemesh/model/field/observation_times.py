@@ -3,12 +3,9 @@
 Evidence is *solid* (a site) or *open* (a free cell, or a retraction). A tile keeps the newest time
 of each kind per cell. Times are *ticks* of the observer's clock, and 0 means never. Open evidence
 wins a tie, so that a hole stays open.
-
-A merged view has only an upper bound for its times. Against earlier evidence, whose order with it
-is unknown, the hazard wins: an obstacle over free space, and a hole over floor.
 """
 
-from dataclasses import replace
+from collections.abc import Callable
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -17,7 +14,7 @@ from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field import retraction
-from tilemesh.model.field.cell_sets import CellMask, CellSet, convert_to_mask
+from tilemesh.model.field.cell_sets import CellSet, convert_to_mask
 from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
@@ -32,30 +29,28 @@ from tilemesh.model.field.layout import (
     V_DOWN,
     V_UP,
 )
-from tilemesh.model.field.obstacles import find_obstacles, get_floor_masks
 from tilemesh.model.field.retraction import FIRST_CELL_KEY
-from tilemesh.model.field.site_codes import BLANK_CODES, MASK, SiteCodes
-from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.field.site_codes import MASK, SiteCodes
+from tilemesh.model.field.tile_state import TICK_DTYPE, Ticks, TileState
 from tilemesh.model.field.views import TileView, build_view
 from tilemesh.model.kernel import Bytes, Integers, Records, as_int
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.messages import Quality
 
-Ticks = NDArray[np.uint16]
-
-MAX_TICK: Final = 0xFFFF
+MAX_TICK: Final = 0xFFFFFF
+"""A tick is one second, so this is 194 days."""
+MAX_TIME_S: Final = MAX_TICK - 3
+"""Later times saturate. One tick remains for `restored_views`."""
 UNTIMED: Final = 1
 """The tick of evidence whose time is unknown. A delta of such evidence is merged unordered."""
 ORDERING_OPERATIONS: Final = 30 * ROW_COUNT
 
-_SOLID, _RETRACTED, _FREE = 0, 2, 4
-"""Rows of a state's ticks. The first two kinds have one row for walls and one for level surface."""
+SOLID_WALL, SOLID_LEVEL, RETRACTED_WALL, RETRACTED_LEVEL, FREE = range(5)
+"""The rows of a state's `tick_table`."""
 _MIN_WALL_PATCH_COUNT: Final = 3
 """A narrower wall may be a post that stands between the rays of a free cell."""
 _MIN_SMALL_GAP_AGE_TICKS: Final = 30
 """Scouts that pass together leave single cells free in which another has just seen surface."""
-_UPPER_BOUND_MARK: Final = UNTIMED
-"""As a cell's tick of retracted walls, which refuses no site: its free tick is a view's."""
 
 
 class DeltaTimes(NamedTuple):
@@ -67,34 +62,51 @@ class DeltaTimes(NamedTuple):
     """For the retracted patches, if the evidence against some precedes `retraction_tick`."""
     hole_cells: CellSet = 0
     """Level sites here close a small hole of the base, so they must be newer than its evidence."""
-    is_view: bool = False
-    """The ticks of the open evidence are only upper bounds."""
-    precedes_view: bool = False
-    """A merged view includes this delta, so their order is known."""
 
 
-class _Gaps(NamedTuple):
+class OrderedDelta(NamedTuple):
+    state: TileState
+    """It has the delta's ticks, and lacks the older surface in the cells that the delta frees."""
+    keys: Integers
+    codes: SiteCodes
+    """The retracted keys and the codes that the state has no newer evidence against."""
+
+
+class Gaps(NamedTuple):
     cells: Bytes
     free_ticks: Ticks
-    has_upper_bound: CellMask
-    """The cells whose free tick is a view's."""
-    view_codes: SiteCodes = BLANK_CODES
-    """The surface of that view, if it is not merged yet."""
+    is_merged: bool
+    """These are a state's cells, against a delta's sites. Otherwise it is the other way round."""
+
+
+GapRule = Callable[[SiteCodes, Integers, Gaps], NDArray[np.bool_]]
+"""Flags the sites, given their ticks, that the gaps remove."""
+
+
+def get_cell_observation_times(state: TileState) -> Ticks:
+    """Return the mission time of each cell's newest evidence, as [x, y, z]; 0 if it is unknown.
+
+    The time of a restored view's evidence is unknown.
+    """
+    ticks = state.tick_table.max(axis=0)
+    ticks[ticks <= state.restored_tick + 1] = convert_to_tick(0)
+    return np.asarray(ticks - convert_to_tick(0)).reshape(TILE_CELLS)
 
 
 def get_observation_time(state: TileState) -> int:
-    """Return the mission time of the newest evidence in `state`; 0 if it is unknown."""
-    return max(int(state.tick_table.max()) - convert_to_tick(0), 0)
+    """Return the latest mission time from which `state` may have evidence; 0 if it is unknown."""
+    restored_s = state.restored_tick - convert_to_tick(0)
+    return max(int(get_cell_observation_times(state).max()), restored_s * (restored_s < MAX_TIME_S))
 
 
 def convert_to_tick(time_s: float | None) -> int:
-    return UNTIMED if time_s is None else min(MAX_TICK, UNTIMED + 1 + int(max(time_s, 0)))
+    return UNTIMED if time_s is None else UNTIMED + 1 + int(min(max(time_s, 0), MAX_TIME_S))
 
 
 @compile_kernel
 def find_site_ticks(patches: Records, sites: Integers) -> Integers:
     """Return the oldest tick of the `patches` that training may have moved into each of `sites`."""
-    ticks = np.full(ROW_COUNT, MAX_TICK, np.uint16)
+    ticks = np.full(ROW_COUNT, MAX_TICK, TICK_DTYPE)
     for index in range(len(patches)):
         site = patches[index]["key"] // PATCH_COUNT
         ticks[site] = min(ticks[site], patches[index]["tick"])
@@ -107,34 +119,46 @@ def find_site_ticks(patches: Records, sites: Integers) -> Integers:
     return site_ticks
 
 
-def order_delta(
-    state: TileState, base: TileView, keys: Integers, codes: SiteCodes, times: DeltaTimes
-) -> tuple[TileState, Integers, SiteCodes]:
-    """Return the retracted `keys` and the `codes` that `state` has no newer evidence against.
+def find_stale_sites(codes: SiteCodes, site_ticks: Integers, gaps: Gaps) -> NDArray[np.bool_]:
+    """Flag the sites in gaps that were seen since."""
+    dense = codes.to_dense()
+    return _find_sites_in_gaps(codes.sites, dense, site_ticks, gaps.cells, gaps.free_ticks)
 
-    The returned state has their ticks, and lacks the older surface in the cells that they free.
-    """
-    ticks = state.tick_table.copy()
+
+def order_delta(
+    state: TileState,
+    base: TileView,
+    keys: Integers,
+    codes: SiteCodes,
+    times: DeltaTimes,
+    gap_rule: GapRule = find_stale_sites,
+) -> OrderedDelta:
+    """Order the retracted `keys` and the `codes` of a delta on `base` with `state`."""
+    ticks = state.tick_table
     sites, dense, cells = codes.sites, codes.to_dense(), codes.cells.copy()
+    held_cells = _list_cell_states(state.table["keys"], state.table["free_cells"])
+    # A tick from `restored_views` protects a wall, but not the level surface in its cell.
+    is_bound = (held_cells == CELL_OCCUPIED) & (ticks[SOLID_WALL] <= state.restored_tick + 1)
+    wall_ticks = ticks[SOLID_WALL] * ~is_bound
     patch_keys = keys[keys < FIRST_CELL_KEY]
     rows = _locate_sites(patch_keys // PATCH_COUNT)
-    patch_ticks, solid_ticks = np.full(len(patch_keys), times.retraction_tick), ticks[_SOLID:][rows]
+    patch_ticks, solid_ticks = (
+        np.full(len(patch_keys), times.retraction_tick),
+        ticks[SOLID_WALL:][rows],
+    )
     if times.patch_ticks is not None:
         # A site's tick is rounded down, and the row of walls also dates newly blocked cells.
         patch_ticks, is_late = times.patch_ticks, times.patch_ticks < times.retraction_tick
-        solid_ticks = np.maximum(solid_ticks, ticks[_SOLID, rows[1]] * is_late)
+        solid_ticks = np.maximum(solid_ticks, wall_ticks[rows[1]] * is_late)
     patch_keys, patch_ticks = (a[solid_ticks <= patch_ticks] for a in (patch_keys, patch_ticks))
 
     free_cells = np.flatnonzero(cells == CELL_FREE)
-    is_current = ticks[_SOLID : _SOLID + 2, free_cells].max(axis=0) <= times.free_ticks
+    is_current = np.maximum(wall_ticks, ticks[SOLID_LEVEL])[free_cells] <= times.free_ticks
     cells[free_cells[~is_current]] = CELL_UNKNOWN
 
-    held_cells = _list_cell_states(state.table["keys"], state.table["free_cells"])
-    has_upper_bound = ticks[_RETRACTED] == _UPPER_BOUND_MARK
-    gaps = _Gaps(held_cells, ticks[_FREE], has_upper_bound & (not times.precedes_view))
-    is_stale = _find_stale_sites(state, codes, times.site_ticks, gaps)
+    is_stale = gap_rule(codes, times.site_ticks, Gaps(held_cells, ticks[FREE], is_merged=True))
     is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
-    is_stale |= ticks[_RETRACTED:][_locate_sites(sites)] >= times.site_ticks
+    is_stale |= ticks[RETRACTED_WALL:][_locate_sites(sites)] >= times.site_ticks
     if times.hole_cells:
         is_in_hole = convert_to_mask(times.hole_cells)[sites % CELL_COUNT] & (
             sites >= FIRST_LEVEL_SITE
@@ -150,28 +174,22 @@ def order_delta(
         justified_keys = retraction.find_blocked_cells(dense, cells, base.codes.cells)
         blocked_keys = np.intersect1d(blocked_keys, justified_keys)
         blocked_cells = blocked_keys - FIRST_CELL_KEY
-        ticks[_SOLID, blocked_cells] = ticks[_SOLID, blocked_cells].clip(site_ticks.max(initial=0))
+        ticks[SOLID_WALL, blocked_cells] = ticks[SOLID_WALL, blocked_cells].clip(
+            site_ticks.max(initial=0)
+        )
 
-    new_free_ticks = np.zeros(CELL_COUNT, np.uint16)
+    new_free_ticks = np.zeros(CELL_COUNT, TICK_DTYPE)
     new_free_ticks[free_cells[is_current]] = times.free_ticks[is_current]
     if (
         (new_free_ticks > 0) & (held_cells == CELL_OCCUPIED) & (base.codes.cells == CELL_UNKNOWN)
     ).any():
-        state = _remove_surface_in_gaps(state, new_free_ticks, codes if times.is_view else None)
-    is_freed = new_free_ticks > ticks[_FREE]
-    ticks[_RETRACTED, is_freed & has_upper_bound] = 0
-    np.maximum(ticks[_FREE], new_free_ticks, out=ticks[_FREE])
-    np.maximum.at(ticks[_SOLID:], _locate_sites(sites), site_ticks.astype(np.uint16))
+        state = _remove_surface_in_gaps(state, new_free_ticks, gap_rule)
+    np.maximum(ticks[FREE], new_free_ticks, out=ticks[FREE])
+    np.maximum.at(ticks[SOLID_WALL:], _locate_sites(sites), site_ticks.astype(TICK_DTYPE))
     rows = _locate_sites(patch_keys // PATCH_COUNT)
-    np.maximum.at(ticks[_RETRACTED:], rows, patch_ticks.astype(np.uint16))
-    if times.is_view:
-        is_retracted = ticks[_RETRACTED] > state.tick_table[_RETRACTED]
-        ticks[_RETRACTED, is_freed | is_retracted] = _UPPER_BOUND_MARK
-    return (
-        replace(state, ticks=ticks.tobytes()),
-        np.concatenate([patch_keys, blocked_keys]),
-        SiteCodes.from_dense(dense, cells),
-    )
+    np.maximum.at(ticks[RETRACTED_WALL:], rows, patch_ticks.astype(TICK_DTYPE))
+    keys = np.concatenate([patch_keys, blocked_keys])
+    return OrderedDelta(state.replace_ticks(ticks), keys, SiteCodes.from_dense(dense, cells))
 
 
 def remove_contradictions(
@@ -182,33 +200,15 @@ def remove_contradictions(
     sites, dense, cells = codes.sites, codes.to_dense(), codes.cells.copy()
     site_cells, free_cells = sites % CELL_COUNT, np.flatnonzero(cells == CELL_FREE)
     is_freed = held_cells[site_cells] == CELL_FREE
-    is_freed &= state.tick_table[_FREE, site_cells] >= times.site_ticks
+    is_freed &= state.tick_table[FREE, site_cells] >= times.site_ticks
     is_freed |= held_cells[site_cells] == CELL_UNKNOWN  # A later delta has retracted the site.
     is_occupied = held_cells[free_cells] == CELL_OCCUPIED
     dense[sites[is_freed]] = 0
     cells[site_cells[is_freed]] = cells[free_cells[is_occupied]] = CELL_UNKNOWN
     cells[site_cells[~is_freed]] = CELL_OCCUPIED
     return SiteCodes.from_dense(dense, cells), times._replace(
-        site_ticks=times.site_ticks[~is_freed],
-        free_ticks=times.free_ticks[~is_occupied],
-        precedes_view=True,
+        site_ticks=times.site_ticks[~is_freed], free_ticks=times.free_ticks[~is_occupied]
     )
-
-
-def _find_stale_sites(
-    state: TileState, codes: SiteCodes, site_ticks: Integers, gaps: _Gaps
-) -> NDArray[np.bool_]:
-    """Flag the sites in gaps that were seen since; for an obstacle, that must be certain."""
-    arguments = codes.sites, codes.to_dense(), site_ticks, gaps.cells
-    is_stale = _find_sites_in_gaps(*arguments, gaps.free_ticks)
-    if gaps.has_upper_bound.any() and is_stale.any():
-        masks = get_floor_masks(build_view(state, Quality.EVIDENCE).codes) * ~gaps.has_upper_bound
-        masks |= get_floor_masks(gaps.view_codes)
-        has_floor = masks.reshape(TILE_CELLS).max(axis=(0, 1)) > 0
-        may_close_hole = (codes.sites >= FIRST_LEVEL_SITE) & has_floor[codes.sites % TILE_CELLS[2]]
-        is_certain = _find_sites_in_gaps(*arguments, gaps.free_ticks * ~gaps.has_upper_bound)
-        is_stale &= is_certain | may_close_hole | ~find_obstacles(codes, masks)
-    return is_stale
 
 
 def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
@@ -218,21 +218,16 @@ def _locate_sites(sites: Integers) -> tuple[Integers, Integers]:
 
 def _find_hole_ticks(ticks: Records) -> Ticks:
     """Return, for each cell, the newest tick of its free space and of the walls around it."""
-    wall_ticks = ndimage.maximum_filter(ticks[_SOLID].reshape(TILE_CELLS), (5, 5, 3))
-    return np.asarray(np.maximum(wall_ticks.ravel(), ticks[_FREE]))
+    wall_ticks = ndimage.maximum_filter(ticks[SOLID_WALL].reshape(TILE_CELLS), (5, 5, 3))
+    return np.asarray(np.maximum(wall_ticks.ravel(), ticks[FREE]))
 
 
-def _remove_surface_in_gaps(
-    state: TileState, free_ticks: Ticks, view_codes: SiteCodes | None
-) -> TileState:
+def _remove_surface_in_gaps(state: TileState, free_ticks: Ticks, gap_rule: GapRule) -> TileState:
     """Handle older surface that was merged after the base of a delta that frees its cells."""
     view = build_view(state, Quality.GEOMETRY)
     sites, cells = view.codes.sites, np.where(free_ticks, np.uint8(CELL_FREE), view.codes.cells)
-    site_ticks = state.tick_table[_SOLID:][_locate_sites(sites)].astype(np.int64)
-    gaps = _Gaps(
-        cells, free_ticks, (free_ticks > 0) & (view_codes is not None), view_codes or BLANK_CODES
-    )
-    is_stale = _find_stale_sites(state, view.codes, site_ticks, gaps)
+    site_ticks = state.tick_table[SOLID_WALL:][_locate_sites(sites)].astype(np.int64)
+    is_stale = gap_rule(view.codes, site_ticks, Gaps(cells, free_ticks, is_merged=False))
     is_stale &= ~retraction.find_thin_sites(sites, state.thin_cells)
     keys = retraction.list_keys(view)
     return retraction.retract_from_state(
@@ -276,7 +271,7 @@ def _find_sites_in_gaps(
     sites: Integers, codes: Records, site_ticks: Integers, cells: Bytes, free_ticks: Ticks
 ) -> NDArray[np.bool_]:
     """Flag the sites in gaps that were seen since, and their neighbours, which hold the rim."""
-    gap_ticks = np.zeros(ROW_COUNT, np.uint16)
+    gap_ticks = np.zeros(ROW_COUNT, TICK_DTYPE)
     for index, site in enumerate(sites):
         cell = site % CELL_COUNT
         is_wide = site >= FIRST_LEVEL_SITE or BIT_COUNTS[codes[site, MASK]] >= _MIN_WALL_PATCH_COUNT

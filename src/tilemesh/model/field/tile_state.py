@@ -8,12 +8,14 @@ is immutable.
 """
 
 import hashlib
+import io
 import math
 from dataclasses import dataclass, replace
 from functools import cache, cached_property
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance import hash_table
@@ -27,8 +29,10 @@ from tilemesh.model.field.patch_grid import sum_weights
 from tilemesh.model.kernel import Bytes, Integers, Records, Shorts, as_int
 from tilemesh.protocol.pose_error import NO_POSE_ERROR, POSE_ERROR_BYTES, PoseError
 
-FORMAT_VERSION: Final = 3
-"""With thin cells, a pose error or a grown table. A state has the lowest version that holds it."""
+FORMAT_VERSION: Final = 4
+"""With ticks over 16 bits or a restored view. A state has the lowest version that holds it."""
+THIN_CELL_VERSION: Final = 3
+"""With thin cells, a pose error or a grown table."""
 TIMED_VERSION: Final = 2
 """Of a state that has observation times."""
 _UNTIMED_VERSION: Final = 1
@@ -43,7 +47,9 @@ EMPTY_KEY: Final = -1
 FINE_KEY_OFFSET: Final = SITE_COUNT
 """A coarse entry's key is its site; a fine entry's key is its site plus this."""
 
-_TICK_BYTES: Final = 2 * 5 * CELL_COUNT
+_TICK_COUNT: Final = 5 * CELL_COUNT
+_LOW_TICK_BYTES: Final = 2 * _TICK_COUNT
+_RESTORED_TICK_BYTES: Final = 4
 _OBJECT_BYTES: Final = 400
 
 
@@ -63,6 +69,8 @@ def _create_table_dtype(growth_count: int) -> np.dtype[np.void]:
 
 
 STATE_DTYPE: Final = _create_table_dtype(0)
+TICK_DTYPE: Final = np.uint32
+Ticks = NDArray[np.uint32]
 
 
 def compute_digest(data: bytes) -> int:
@@ -80,11 +88,13 @@ class TileState:
     appearance: bytes = b""
     """See `appearance.hash_table`. In the stored form it comes last."""
     ticks: bytes = b""
-    """See `observation_times`."""
+    """The low 16 bits of each tick, then their third bytes if any is set; see `tick_table`."""
     thin_cells: CellSet = 0
     """See `sampling.thin_returns`. In the stored form they follow `ticks`."""
     pose_error: PoseError = NO_POSE_ERROR
     """The largest of all merged deltas. In the stored form it follows `thin_cells`."""
+    restored_tick: int = 0
+    """See `restored_views`. In the stored form, it and the third bytes follow `pose_error`."""
 
     @staticmethod
     def create_blank(min_slot_count: int = SLOT_COUNT) -> "TileState":
@@ -101,21 +111,30 @@ class TileState:
                 f"a tile state has at least {STATE_DTYPE.itemsize} bytes, not {len(data)}"
             )
         version = int.from_bytes(data[:_VERSION_BYTES], "little")
-        if version not in (_UNTIMED_VERSION, TIMED_VERSION, FORMAT_VERSION):
+        if not _UNTIMED_VERSION <= version <= FORMAT_VERSION:
             raise MalformedDataError(f"tile state has format {version}, not {FORMAT_VERSION}")
         growth_count = data[_VERSION_BYTES]
-        if growth_count > _MAX_GROWTH_COUNT * (version == FORMAT_VERSION):
+        if growth_count > _MAX_GROWTH_COUNT * (version >= THIN_CELL_VERSION):
             raise MalformedDataError(f"tile state has format {version} and {growth_count=}")
-        table_bytes = _create_table_dtype(growth_count).itemsize
-        tick_bytes, rest = _TICK_BYTES * (version >= TIMED_VERSION), data[table_bytes:]
-        error_offset = tick_bytes + CELL_SET_BYTES * (version == FORMAT_VERSION)
-        appearance_offset = error_offset + POSE_ERROR_BYTES * (version == FORMAT_VERSION)
+        stream = io.BytesIO(data)
+
+        def read_field(size_bytes: int, min_version: int) -> bytes:
+            size_bytes *= version >= min_version
+            return stream.read(size_bytes).ljust(size_bytes, b"\0")
+
+        table_data = read_field(_create_table_dtype(growth_count).itemsize, _UNTIMED_VERSION)
+        low_ticks = read_field(_LOW_TICK_BYTES, TIMED_VERSION)
+        thin_cells = int.from_bytes(read_field(CELL_SET_BYTES, THIN_CELL_VERSION), "little")
+        pose_error = PoseError.from_bytes(read_field(POSE_ERROR_BYTES, THIN_CELL_VERSION))
+        restored_tick = int.from_bytes(read_field(_RESTORED_TICK_BYTES, FORMAT_VERSION), "little")
+        high_ticks = read_field(_TICK_COUNT, FORMAT_VERSION)
         state = TileState(
-            _set_version(data[:table_bytes].ljust(table_bytes, b"\0"), _UNTIMED_VERSION),
-            hash_table.parse_table(bytes(rest[appearance_offset:])),
-            bytes(rest[:tick_bytes]).ljust(tick_bytes, b"\0"),
-            int.from_bytes(rest[tick_bytes:error_offset], "little"),
-            PoseError.from_bytes(rest[error_offset:appearance_offset]),
+            _set_version(table_data, _UNTIMED_VERSION),
+            hash_table.parse_table(stream.read()),
+            low_ticks + high_ticks * any(high_ticks),
+            thin_cells,
+            pose_error,
+            restored_tick,
         )
         table = state.table
         if not _are_entries_valid(table["keys"], table["features"]):
@@ -123,12 +142,24 @@ class TileState:
         return state
 
     def to_bytes(self) -> bytes:
+        version = self._select_version()
+        ticks = self.ticks.ljust(_LOW_TICK_BYTES + _TICK_COUNT, b"\0")
+        fields = [_set_version(self.data, version)]
+        if version >= TIMED_VERSION:
+            fields.append(ticks[:_LOW_TICK_BYTES])
+        if version >= THIN_CELL_VERSION:
+            fields += self.thin_cells.to_bytes(CELL_SET_BYTES, "little"), bytes(self.pose_error)
+        if version >= FORMAT_VERSION:
+            fields.append(self.restored_tick.to_bytes(_RESTORED_TICK_BYTES, "little"))
+            fields.append(ticks[_LOW_TICK_BYTES:])
+        return b"".join([*fields, self.appearance])
+
+    def _select_version(self) -> int:
+        if self.restored_tick or len(self.ticks) > _LOW_TICK_BYTES:
+            return FORMAT_VERSION
         if self.thin_cells or self.pose_error != NO_POSE_ERROR or self.slot_count > SLOT_COUNT:
-            data = _set_version(self.data, FORMAT_VERSION) + self.tick_table.tobytes()
-            data += self.thin_cells.to_bytes(CELL_SET_BYTES, "little")
-            return data + bytes(self.pose_error) + self.appearance
-        data = _set_version(self.data, TIMED_VERSION) if self.ticks else self.data
-        return data + self.ticks + self.appearance
+            return THIN_CELL_VERSION
+        return TIMED_VERSION if self.ticks else _UNTIMED_VERSION
 
     def matches(self, data: bytes) -> bool:
         """Return whether `data` is a stored form of this state. Final zeros carry no meaning."""
@@ -166,9 +197,19 @@ class TileState:
         return replace(self, data=new.tobytes())
 
     @property
-    def tick_table(self) -> Records:
-        """A read-only (kind of evidence, cell) view of `ticks`."""
-        return np.frombuffer(self.ticks or bytes(_TICK_BYTES), "<u2").reshape(-1, CELL_COUNT)
+    def tick_table(self) -> Ticks:
+        """A new (kind of evidence, cell) array of the ticks of `observation_times`."""
+        data = self.ticks or bytes(_LOW_TICK_BYTES)
+        ticks = np.frombuffer(data, "<u2", _TICK_COUNT).astype(TICK_DTYPE)
+        if high_ticks := data[_LOW_TICK_BYTES:]:
+            ticks |= np.frombuffer(high_ticks, np.uint8).astype(TICK_DTYPE) << 16
+        return ticks.reshape(-1, CELL_COUNT)
+
+    def replace_ticks(self, ticks: Ticks) -> "TileState":
+        """Return the state whose `tick_table` is `ticks`, which have at most 24 bits."""
+        high_ticks = (ticks >> 16).astype(np.uint8)
+        data = ticks.astype("<u2").tobytes() + high_ticks.tobytes() * bool(high_ticks.any())
+        return replace(self, ticks=data)
 
     @cached_property
     def digest(self) -> int:

@@ -1,7 +1,7 @@
 """Turns a view into a delta on another view, to restore content whose deltas are lost.
 
-A view has no observation times per cell. So its floor gets the earliest times that are possible,
-and its obstacles and open evidence the latest: a hazard stays, whether a delta or the view has it.
+A view has no observation times per cell. So its surface gets the earliest times that are possible,
+and its open evidence the latest.
 """
 
 from dataclasses import replace
@@ -10,9 +10,8 @@ from typing import Final
 import numpy as np
 
 from tilemesh.model.field import retraction
-from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_DIRECTION
+from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.observation_times import MAX_TICK, UNTIMED, DeltaTimes
-from tilemesh.model.field.obstacles import find_obstacles, get_floor_masks
 from tilemesh.model.field.site_codes import (
     CONFIDENCE,
     DELTA_KIND,
@@ -56,17 +55,8 @@ def compute_view_difference(
     open_tick = max(view_tick, int(cell_ticks.max()))
     free_ticks = np.where(is_newer | (base.codes.cells == CELL_UNKNOWN), open_tick, UNTIMED)
     site_ticks = np.minimum(cell_ticks[sites % CELL_COUNT] + 1, MAX_TICK)
-    is_obstacle = np.isin(sites, _list_obstacles(view.codes))
-    site_ticks = np.maximum(site_ticks, view_tick * is_obstacle)
-    times = DeltaTimes(site_ticks, free_ticks[is_freed], open_tick, is_view=True)
+    times = DeltaTimes(site_ticks, free_ticks[is_freed], open_tick)
     return keys, SiteCodes.from_dense(codes, cells), times
-
-
-def _list_obstacles(codes: SiteCodes) -> Integers:
-    """Omit those that share a cell with floor, since their ticks would protect it too."""
-    sites, is_obstacle = codes.sites, find_obstacles(codes, get_floor_masks(codes))
-    floor_sites = sites[(sites // CELL_COUNT == FIRST_LEVEL_DIRECTION) & ~is_obstacle]
-    return np.asarray(sites[is_obstacle & ~np.isin(sites % CELL_COUNT, floor_sites % CELL_COUNT)])
 
 
 def deduplicate_weights(previous: TileState, merged: TileState) -> TileState:

@@ -6,7 +6,8 @@ from typing import Final
 import numpy as np
 
 from tilemesh.model.field.layout import CELL_COUNT, PATCH_COUNT
-from tilemesh.model.field.observation_times import UNTIMED, Ticks
+from tilemesh.model.field.observation_times import UNTIMED
+from tilemesh.model.field.tile_state import TICK_DTYPE, Ticks
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.model.sampling import plane_crossings
 from tilemesh.model.sampling.mapped_tile import NO_PATCHES, append_patches
@@ -83,7 +84,7 @@ class CrossingLog:
 
     def find_cell_ticks(self, tile: int, patches: Records) -> Ticks:
         """Return when the expired frames saw through `patches` in each cell, or 0."""
-        cell_ticks = np.zeros(CELL_COUNT, np.uint16)
+        cell_ticks = np.zeros(CELL_COUNT, TICK_DTYPE)
         if tile in self and len(patches):
             indices, _, ticks = self._find_patches(tile, patches)
             np.maximum.at(cell_ticks, patches["key"][indices] // PATCH_COUNT % CELL_COUNT, ticks)
@@ -128,14 +129,14 @@ class CrossingLog:
             return self._unpack_entry(self._entries[tile])
         columns = np.zeros(COLUMN_COUNT, COLUMN_DTYPE)
         columns["key"] = np.arange(COLUMN_COUNT)
-        return np.zeros(TICK_SHAPE, np.uint16), columns
+        return np.zeros(TICK_SHAPE, TICK_DTYPE), columns
 
     def _unpack_entry(self, data: bytes) -> tuple[Ticks, Records]:
-        tick_bytes, ticks = int.from_bytes(data[:2]), np.zeros(TICK_SHAPE, np.uint16)
+        tick_bytes, ticks = int.from_bytes(data[:2]), np.zeros(TICK_SHAPE, TICK_DTYPE)
         tick_data, columns = unpack_records(
             data[2:], tick_bytes, COLUMN_DTYPE, self._charge_operations
         )
-        ticks[plane_crossings.find_crossed_planes(columns)] = tick_data.view(np.uint16)
+        ticks[plane_crossings.find_crossed_planes(columns)] = tick_data.view(TICK_DTYPE)
         return ticks, columns
 
     def _store_entry(self, tile: int, ticks: Ticks, columns: Records) -> None:

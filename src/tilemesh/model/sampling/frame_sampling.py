@@ -20,6 +20,7 @@ from tilemesh.model.field.layout import (
     get_cell_index,
     get_direction_sign,
 )
+from tilemesh.model.field.tile_state import TICK_DTYPE
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int
 from tilemesh.model.sampling.depth_filter import filter_depth
 from tilemesh.model.sampling.openings import mark_openings
@@ -31,7 +32,7 @@ SAMPLE_DTYPE: Final = np.dtype(
         ("key", np.uint16),  # site * PATCH_COUNT + patch
         ("sample_count", np.uint16),
         ("distance", np.int16),
-        ("tick", np.uint16),  # of the latest sample; see `observation_times`
+        ("tick", TICK_DTYPE),  # of the latest sample; see `observation_times`
         ("weight", np.uint8),  # 0 for a single sample without a fitted normal
         ("u", np.uint8),  # lateral position in the patch, 0 to 127
         ("v", np.uint8),

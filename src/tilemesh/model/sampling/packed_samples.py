@@ -13,7 +13,8 @@ from tilemesh.model.field.cell_sets import (
     CellSet,
 )
 from tilemesh.model.field.layout import CELL_COUNT
-from tilemesh.model.field.observation_times import UNTIMED, Ticks
+from tilemesh.model.field.observation_times import UNTIMED
+from tilemesh.model.field.tile_state import TICK_DTYPE, Ticks
 from tilemesh.model.kernel import ChargeOperations, Records, as_int
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.sampling.packing import pack_records, unpack_records
@@ -75,5 +76,6 @@ def pack_samples(samples: TileSamples, charge_operations: ChargeOperations) -> P
 
 
 def unpack_samples(packed: PackedSamples, charge_operations: ChargeOperations) -> TileSamples:
-    cells, patches = unpack_records(packed.data, 2 * CELL_COUNT, SAMPLE_DTYPE, charge_operations)
-    return TileSamples(patches, cells.view(np.uint16).copy(), *packed[1:])
+    cell_bytes = CELL_COUNT * np.dtype(TICK_DTYPE).itemsize
+    cells, patches = unpack_records(packed.data, cell_bytes, SAMPLE_DTYPE, charge_operations)
+    return TileSamples(patches, cells.view(TICK_DTYPE).copy(), *packed[1:])

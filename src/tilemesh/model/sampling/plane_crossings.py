@@ -24,7 +24,7 @@ from tilemesh.model.field.layout import (
     PATCH_COUNT,
     SURFACE_BIAS,
 )
-from tilemesh.model.field.observation_times import Ticks
+from tilemesh.model.field.tile_state import Ticks
 from tilemesh.model.kernel import Floats, Integers, Records, as_int
 from tilemesh.model.sampling.frame_sampling import rotate_vector
 from tilemesh.model.sampling.pixels import (

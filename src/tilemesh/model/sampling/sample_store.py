@@ -27,6 +27,7 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
 )
 from tilemesh.model.field.observation_times import UNTIMED, convert_to_tick
+from tilemesh.model.field.tile_state import TICK_DTYPE
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import (
     Bytes,
@@ -304,7 +305,7 @@ class SampleStore:
         samples.retracted_patches = entry.patches[is_contradicted]
         cells = samples.retracted_patches["key"] // PATCH_COUNT % CELL_COUNT
         is_free = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
-        ticks = np.full(len(cells), entry.retraction_tick, np.uint16)
+        ticks = np.full(len(cells), entry.retraction_tick, TICK_DTYPE)
         crossing_ticks = self._crossings.find_cell_ticks(tile, samples.retracted_patches)
         if (is_late := crossing_ticks[cells] > 0).any():
             ticks[is_late] = crossing_ticks[cells[is_late]]

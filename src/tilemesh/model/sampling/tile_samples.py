@@ -17,7 +17,8 @@ from tilemesh.model.field.layout import (
     SITE_COUNT,
     divide_rounded,
 )
-from tilemesh.model.field.observation_times import UNTIMED, Ticks
+from tilemesh.model.field.observation_times import UNTIMED
+from tilemesh.model.field.tile_state import TICK_DTYPE, Ticks
 from tilemesh.model.kernel import Record, Records, Shorts, as_int
 from tilemesh.model.sampling.frame_sampling import SAMPLE_DTYPE
 from tilemesh.model.sampling.mapped_tile import NO_PATCHES
@@ -41,7 +42,7 @@ class TileSamples:
 
     patches: Records = field(default_factory=lambda: np.empty(0, SAMPLE_DTYPE))
     """One `SAMPLE_DTYPE` record per observed patch."""
-    free_cells: Ticks = field(default_factory=lambda: np.zeros(CELL_COUNT, np.uint16))
+    free_cells: Ticks = field(default_factory=lambda: np.zeros(CELL_COUNT, TICK_DTYPE))
     """The tick at which each cell was found to be free, or 0."""
     sample_count: int = 0
     retracted_patches: Records = field(default_factory=lambda: NO_PATCHES)

@@ -42,6 +42,8 @@ class MapGaps:
         self._round_counts = np.zeros(plan.grid.shape, np.uint8)
         self._epochs = np.zeros(plan.grid.shape, np.uint16)
         self._removed_counts = np.zeros(plan.grid.shape, np.int32)
+        self._is_disputed = np.zeros(plan.grid.shape, np.bool_)
+        """Known cells have become unknown after a recovery; see `model.field.restored_views`."""
         self._change_due_s = np.zeros(plan.grid.shape)
         """Per tile, from when a change can cause another survey."""
         self._change_check_s = 0.0
@@ -53,6 +55,8 @@ class MapGaps:
         known = self._cells[x, :, y, :, z, :]
         self._removed_counts[x, y, z] += np.sum((known == CELL_OCCUPIED) & (cells == CELL_FREE))
         self._removed_counts[x, y, z] -= np.sum((known == CELL_FREE) & (cells == CELL_OCCUPIED))
+        if self._epochs[x, y, z]:
+            self._is_disputed[x, y, z] |= np.any((known != CELL_UNKNOWN) & (cells == CELL_UNKNOWN))
         known[:] = cells
 
     def record_epoch(self, tile: int, epoch: int) -> None:
@@ -68,7 +72,7 @@ class MapGaps:
         return self._pop_changed_tiles(now) + self._pop_gap_tiles(now, has_contact)
 
     def _pop_changed_tiles(self, now: float) -> list[int]:
-        """Return those around a removed surface, and those below, where its debris lies."""
+        """Return disputed tiles, those around a removed surface, and those below that."""
         if now < self._change_check_s:
             return []
         self._change_check_s = now + _CHECK_INTERVAL_S
@@ -76,7 +80,8 @@ class MapGaps:
         self._removed_counts[is_changed | (self._removed_counts < 0)] = 0
         is_due = ndimage.binary_dilation(is_changed, np.ones((3, 3, 1)))
         is_due[..., :-1] |= is_due[..., 1:]
-        is_due &= now >= self._change_due_s
+        is_due = (is_due | self._is_disputed) & (now >= self._change_due_s)
+        self._is_disputed &= ~is_due
         self._change_due_s[is_due] = now + _CHANGE_INTERVAL_S
         return list(map(int, np.flatnonzero(is_due.T)))
 

@@ -97,6 +97,6 @@ class ExploringTablet(_NavigationMixin, Tablet):
         return contact_s is not None and now - contact_s < 2 * STATUS_INTERVAL_S
 
     def _record_view(self, tile: int, view: TileView) -> None:
-        self._gaps.record_cells(tile, view.cells)
         if name := self._views.get_name(tile):
             self._gaps.record_epoch(tile, get_epoch(name.version))
+        self._gaps.record_cells(tile, view.cells)
