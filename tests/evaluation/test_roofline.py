@@ -1,6 +1,7 @@
 """The report names the resource that a scenario makes scarce, or the other cause that it sets."""
 
 import html
+import re
 
 import pytest
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from tilemesh import api
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.reports.roofline import ResourceUse, Roofline
+from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
 from tilemesh.evaluation.scoring.scores import Failure, ScoreSample
 from tilemesh.runtime.records import OutageRecord
 from tilemesh.runtime.run_directory import RunDirectory
@@ -27,6 +29,17 @@ def test_flight_binds_a_mission_with_spare_capacity(tmp_path):
     assert report.roofline.resources["flight"].utilization == pytest.approx(expected, abs=1e-4)
     assert "channel" not in report.roofline.resources
     assert "The binding limit was the flight" in (tmp_path / "report.html").read_text()
+
+
+def test_dropout_binds_only_if_the_map_is_late_after_it(mission):
+    """The dropout ends 15 s after the scouts have seen enough, and a crash loses some of that."""
+    report = read_report(RunDirectory(mission.directory))
+    assert report.roofline.until_s == report.time_to_usable_s <= 55 + 10
+    expected = report.explored_s / report.time_to_usable_s
+    assert report.roofline.resources["flight"].utilization == pytest.approx(expected, abs=1e-4)
+    is_late = report.time_to_usable_s > report.explored_s + 20
+    cause = "an outage of 1 of 8 drones (out_of_range) for 30 s" if is_late else "the flight"
+    assert f"The binding limit was {cause}" in (mission.directory / "report.html").read_text()
 
 
 @pytest.mark.parametrize(
@@ -83,12 +96,14 @@ def test_fault_that_the_swarm_survived_does_not_excuse_the_mesh(mission, kind, e
     assert "the mesh: the map was usable 100 s after the scouts" in bottleneck.explanation
 
 
-def explain_late_map(mission, utilizations=(), faults=(), outages=()):
+def explain_late_map(mission, utilizations=(), faults=(), outages=(), withholding_times_s=()):
     report = replace(mission.report, explored_s=100, time_to_usable_s=164, faults=faults)
     resources = {name: ResourceUse(share, "scout-004") for name, share in utilizations}
     samples = [ScoreSample(160, (), None, (Failure(1, "recall", 0, 0.5, 0.9),))]
     plan = RunDirectory(mission.directory).read_plan()
-    return find_bottleneck(report, Roofline(164, resources), plan, samples, outages)
+    return find_bottleneck(
+        report, Roofline(164, resources), plan, samples, outages, withholding_times_s
+    )
 
 
 @pytest.mark.parametrize(("resource", "share"), [("chip", 0.8995), ("drone_radio", 0.576)])
@@ -110,6 +125,35 @@ def test_outage_of_a_host_is_a_possible_cause(mission):
     bottleneck = explain_late_map(mission, outages=[OutageRecord("scout-004", "crash", 8, 45)])
     assert bottleneck.binding == "unknown"
     assert "scout-004 did not run from 8 to 45 s" in bottleneck.explanation
+
+
+@pytest.mark.parametrize(("end_s", "expected"), [(150, "replicas"), (110, "unknown")])
+def test_wait_for_copies_to_spread_is_not_blamed_on_the_mesh(mission, end_s, expected):
+    binding, explanation = explain_late_map(mission, withholding_times_s=range(40, end_s + 1))
+    assert binding == expected
+    assert f"to spread over floors from 40 to {end_s} s" in explanation
+
+
+@pytest.mark.parametrize("fault", ["kind='wipe'", "kind='rollback', rollback_s=50"])
+def test_samples_from_before_the_loss_of_the_tablets_disk_are_kept(tmp_path, fault):
+    faults = f"faults=[{{at_s=62, target='tablet', duration_s=1, {fault}}}]"
+    report = run_mission(tmp_path, faults, "duration_s=90")
+    (_, first_end_s), (second_start_s, _) = report.usable_intervals_s
+    assert first_end_s == 55
+    assert report.time_to_usable_s == second_start_s > 62
+    assert report.roofline.binding == "outage"
+    text = (tmp_path / "report.html").read_text()
+    assert re.search(r"usable from \d+ to 55 s, until a \w+ fault of the tablet at 62 s", text)
+    assert evaluate_run(tmp_path) == report
+
+
+def test_collapse_is_the_cause_of_a_map_that_became_unusable(tmp_path):
+    faults = "faults=[{at_s=62, kind='collapse', floors=[1]}]"
+    report = run_mission(tmp_path, faults, "duration_s=70", "building.width_m=20")
+    assert report.roofline.binding == "collapse"
+    text = (tmp_path / "report.html").read_text()
+    assert "The binding limit was the collapse at 62 s" in text
+    assert "hit no node" not in text
 
 
 def test_channel_carries_every_frame_if_all_nodes_are_in_range(tmp_path):

@@ -78,7 +78,10 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
         scorer.truth, directory, plan, run, scores, scorer.samples, history, timeline, audit
     )
     if report.roofline:
-        bottleneck = find_bottleneck(report, report.roofline, plan, scorer.samples, run.outages)
+        withholding_times_s = [t for node in nodes for t in node.withholding_times_s]
+        bottleneck = find_bottleneck(
+            report, report.roofline, plan, scorer.samples, run.outages, withholding_times_s
+        )
         report = replace(report, roofline=replace(report.roofline, **bottleneck._asdict()))
     replace_file(directory.path / SCORES_NAME, msgspec.json.Encoder().encode_lines(scorer.samples))
     _write_truth(scorer.truth, directory.path)

@@ -12,8 +12,9 @@ from tilemesh.evaluation.reports.diagnosis import is_pose_error_large
 from tilemesh.evaluation.reports.report import Report
 from tilemesh.evaluation.reports.roofline import RESOURCE_LABELS, Binding, Resource, Roofline
 from tilemesh.evaluation.scoring.scores import ScoreSample
+from tilemesh.evaluation.scoring.thresholds import SAMPLE_INTERVAL_S
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.runtime.records import CRASH_KINDS, OutageRecord, describe_outages
+from tilemesh.runtime.records import CRASH_KINDS, FaultRecord, OutageRecord, describe_outages
 from tilemesh.runtime.tablet_views import TABLET_NAME
 
 _MAX_LAG_S: Final = 20.0
@@ -42,8 +43,12 @@ def find_bottleneck(
     plan: MissionPlan,
     samples: Sequence[ScoreSample],
     outages: Sequence[OutageRecord] = (),
+    withholding_times_s: Sequence[float] = (),
 ) -> Bottleneck:
-    """Return the first cause that has direct evidence, from the most specific to the least."""
+    """Return the first cause that has direct evidence, from the most specific to the least.
+
+    At `withholding_times_s`, a shard withheld its acknowledgements.
+    """
     uses = roofline.resources
     saturated = [
         r for r, limit in _SATURATION.items() if r in uses and uses[r].utilization >= limit
@@ -56,6 +61,10 @@ def find_bottleneck(
     is_late = _is_map_late(report, roofline.until_s)
     if is_late and report.full_disks:
         return _describe_resource("flash", roofline)
+    is_blocked = report.stalled_shards or report.cut_off_nodes
+    setback = _find_setback(report, samples)
+    if setback and not (is_blocked and report.time_to_usable_s is None):
+        return setback
     if "chip" in saturated and (is_late or report.explored_s != report.flight_bound_s):
         return _describe_resource("chip", roofline)  # It also slows a drone that steers itself.
     if not is_late:
@@ -68,6 +77,10 @@ def find_bottleneck(
         )
     if fault := next(_list_fault_causes(report, roofline.until_s, plan), None):
         return fault
+    waits_s = [t for t in withholding_times_s if t <= roofline.until_s]
+    start_s, wait = report.explored_s or 0.0, _describe_withholding(waits_s)
+    if waits_s and 2 * max(waits_s) >= start_s + roofline.until_s:
+        return Bottleneck("replicas", f"The binding limit was the replicas: {wait[0]}.")
     if saturated:
         return _describe_resource(max(saturated, key=lambda r: uses[r].utilization), roofline)
     if not _is_surface_missing(samples) or is_pose_error_large(report.pose_error_m):
@@ -75,6 +88,7 @@ def find_bottleneck(
         return Bottleneck(None, f"{prefix}The map was inaccurate, not late.")
     if candidates := [
         *busy_resources,
+        *wait,
         *_list_possible_faults(report, roofline.until_s, plan),
         *describe_outages(outage for outage in outages if outage.at_s < roofline.until_s),
     ]:
@@ -86,6 +100,48 @@ def find_bottleneck(
     return Bottleneck(
         "mesh", f"The binding limit was the mesh: {_describe_delays(report)}. {_NO_LIMIT}"
     )
+
+
+def find_degrading_fault(report: Report, last_usable_s: float) -> FaultRecord | None:
+    """Return the collapse, or the loss of the tablet's disk, that ended a usable interval."""
+    for fault in report.faults:
+        is_map_lost = TABLET_NAME in fault.nodes and fault.kind in CRASH_KINDS - {"crash"}
+        is_timely = last_usable_s <= fault.at_s < last_usable_s + 2 * SAMPLE_INTERVAL_S
+        if is_timely and (is_map_lost or fault.kind == "collapse"):
+            return fault
+    return None
+
+
+def describe_degrading_fault(fault: FaultRecord) -> str:
+    subject = "the collapse" if fault.kind == "collapse" else f"a {fault.kind} fault of the tablet"
+    return f"{subject} at {fault.at_s:.0f} s"
+
+
+def _find_setback(report: Report, samples: Sequence[ScoreSample]) -> Bottleneck | None:
+    """Return the fault that undid a usable map, or the collapse that the map did not show yet."""
+    ends_s = [end for start, end in report.usable_intervals_s if start != report.time_to_usable_s]
+    fault = find_degrading_fault(report, ends_s[-1]) if ends_s else None
+    is_outdated = not (_is_surface_missing(samples) or is_pose_error_large(report.pose_error_m))
+    if fault is None and is_outdated:
+        until_s = math.inf if report.time_to_usable_s is None else report.time_to_usable_s
+        collapses = (f for f in reversed(report.faults) if f.kind == "collapse")
+        fault = next((f for f in collapses if f.at_s < min(until_s, report.end_s)), None)
+    if fault is None:
+        return None
+    outcome = "the map was not usable from then to the end"
+    if report.time_to_usable_s is not None:
+        outcome = f"the map was usable {report.time_to_usable_s - fault.at_s:.0f} s later"
+    return Bottleneck(
+        "collapse" if fault.kind == "collapse" else "outage",
+        f"The binding limit was {describe_degrading_fault(fault)}: {outcome}.",
+    )
+
+
+def _describe_withholding(times_s: Sequence[float]) -> list[str]:
+    if not times_s:
+        return []
+    period = f"from {min(times_s):.0f} to {max(times_s):.0f} s"
+    return [f"writes waited for their copies to spread over floors {period}"]
 
 
 def _is_map_late(report: Report, until_s: float) -> bool:
@@ -106,7 +162,7 @@ def _is_surface_missing(samples: Sequence[ScoreSample]) -> bool:
 
 def _list_fault_causes(report: Report, until_s: float, plan: MissionPlan) -> Iterator[Bottleneck]:
     """Yield the faults that block delivery whatever the swarm does, if they explain the delay."""
-    replicas = set(map(plan.get_node_name, range(1, plan.replica_count + 1)))
+    replicas = set(map(plan.get_node_name, plan.replica_ids))
     for fault in report.faults:
         end_s = math.inf if fault.end_s is None else fault.end_s
         if report.time_to_usable_s is None:
@@ -141,7 +197,7 @@ def _list_fault_causes(report: Report, until_s: float, plan: MissionPlan) -> Ite
 
 def _list_possible_faults(report: Report, until_s: float, plan: MissionPlan) -> Iterator[str]:
     """Yield the faults that the mesh cannot compensate for, and that may have delayed the map."""
-    replicas = set(map(plan.get_node_name, range(1, plan.replica_count + 1)))
+    replicas = set(map(plan.get_node_name, plan.replica_ids))
     begun = [fault for fault in report.faults if fault.at_s < until_s]
     for index in dict.fromkeys(fault.index for fault in begun):
         first, *_ = records = [fault for fault in begun if fault.index == index]

@@ -33,6 +33,8 @@ class NodeSeries:
     """Per shard, the last time at which this node led it and could commit, or it was dormant."""
     shard_voters: dict[int, dict[_Voters, float]]
     """Per shard, when this node first reported each configuration."""
+    withholding_times_s: list[float]
+    """The records in which a shard that it led withheld its acknowledgements."""
     times_s: NDArray[np.float64]
     corrections_m: NDArray[np.float64]
     """(time_count, 3): what the node added to its odometry's position."""
@@ -79,7 +81,7 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
     totals = [np.zeros((4, len(AIR_CLASSES)))]
     boot_totals: dict[int, NDArray[np.float64]] = {}  # Boots overlap if a replaced host resumes.
     final_records: dict[int, Telemetry] = {}
-    shard_writable_s = {}
+    shard_writable_s, withholding_times_s = {}, []
     shard_voters: dict[int, dict[_Voters, float]] = {}
     for record in directory.read_telemetry(name):
         final_records[record.boot] = record
@@ -91,6 +93,8 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
             shard_voters.setdefault(int(shard), {}).setdefault(voters, record.t)
             if state.get("dormant") or (state["role"] == "leader" and state.get("connected", True)):
                 shard_writable_s[int(shard)] = record.t
+            if state.get("withholding"):
+                withholding_times_s.append(record.t)
         queues = status.get("mesh", {}).get("queues", {})
         columns = (
             counters.sent_bytes,
@@ -114,6 +118,7 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
         tuple(final_records.values()),
         shard_writable_s,
         shard_voters,
+        withholding_times_s,
         np.array(times_s),
         np.array(corrections_m, dtype=float),
         *np.moveaxis(np.array(totals), 1, 0),

@@ -15,7 +15,7 @@ from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 Resource = Literal["flight", "channel", "tablet_radio", "drone_radio", "chip", "flash"]
-Binding = Literal[Resource, "mesh", "outage", "replicas", "range", "unknown"]
+Binding = Literal[Resource, "mesh", "outage", "replicas", "range", "collapse", "unknown"]
 
 RESOURCE_LABELS: Final = {
     "flight": "the flight, until the drones had seen enough",

@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Sequence
 from typing import Final
 
+from tilemesh.evaluation.reports.bottleneck import describe_degrading_fault, find_degrading_fault
 from tilemesh.evaluation.reports.diagnosis import is_pose_error_large
 from tilemesh.evaluation.reports.report import Report
 
@@ -36,7 +37,10 @@ def _describe_faults(report: Report) -> Iterator[str]:
         start = f"From {first.at_s:.0f} to" if len(records) > 1 else "At"
         nodes = _list_items([name for record in records for name in record.nodes]) or "no node"
         note = f" Note: {last.note}." if last.note else ""
-        yield f"{start} {last.at_s:.0f} s, {last.kind} hit {nodes}.{note}"
+        if last.kind == "collapse":
+            yield f"{start} {last.at_s:.0f} s, a collapse: {last.note}."
+        else:
+            yield f"{start} {last.at_s:.0f} s, {last.kind} hit {nodes}.{note}"
     if report.drone_collision_count:
         yield (
             f"Collisions with the building destroyed {report.drone_collision_count} of the "
@@ -67,12 +71,11 @@ def _describe_outcome(report: Report) -> str:
         if report.last_floors:
             floors = _list_items([f"floor {floor}" for floor in report.last_floors])
             sentences.append(f"Last to become usable: {floors}.")
-    if intervals := [
-        f"from {start_s:.0f} to {end_s:.0f} s"
-        for start_s, end_s in report.usable_intervals_s
-        if start_s != report.time_to_usable_s
-    ]:
-        sentences.append(f"It had been usable {_list_items(intervals)}, and then degraded.")
+    if intervals := [i for i in report.usable_intervals_s if i[0] != report.time_to_usable_s]:
+        periods = _list_items([f"from {start:.0f} to {end:.0f} s" for start, end in intervals])
+        fault = find_degrading_fault(report, intervals[-1][1])
+        ending = f"until {describe_degrading_fault(fault)}" if fault else "and then degraded"
+        sentences.append(f"It had been usable {periods}, {ending}.")
     if report.explored_s not in (None, report.flight_bound_s):
         sentences.append(f"The scouts had seen enough at {report.explored_s:.0f} s.")
     if report.flight_bound_s is not None:
@@ -128,7 +131,11 @@ def _describe_loss(report: Report) -> str:
 
 
 def _has_delivery_limit(report: Report) -> bool:
-    return report.roofline is not None and report.roofline.binding not in (None, "flight")
+    return report.roofline is not None and report.roofline.binding not in (
+        None,
+        "flight",
+        "collapse",
+    )
 
 
 def _describe_pose_error(report: Report) -> Iterator[str]:

@@ -24,6 +24,7 @@ from tilemesh.runtime.deployment.node_records import (
 from tilemesh.runtime.deployment.view_collection import collect_views
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import get_quarantine_path, read_damaged_tail
+from tilemesh.runtime.lost_maps import collect_lost_maps
 from tilemesh.runtime.node_files import check_marker_file
 from tilemesh.runtime.records import OutageRecord, RunRecord, describe_outages
 from tilemesh.runtime.reported_poses import write_reported_trajectory
@@ -77,6 +78,7 @@ def collect_run(
             for node_id in range(plan.drone_count + 1):
                 _collect_node(plan.get_node_name(node_id), sources, staging)
             collect_views(sources, staging)
+            collect_lost_maps(sources, staging)
             if results or scenario.building.kind != "site":
                 staging.write_run(record := _create_record(staging, plan, results))
             complete_run(staging.path)

@@ -17,6 +17,7 @@ from typing import Final, Protocol
 from tilemesh.runtime.disk import copy_database
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
+from tilemesh.runtime.lost_maps import save_lost_map
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.records import CollisionRecord, FaultRecord
 from tilemesh.scenario.schema import Fault
@@ -218,6 +219,8 @@ class FaultInjector:
         database_path = self._mission.get_database_path(node_id)
         directory = database_path.parent
         if kind != "crash":
+            if node_id in self._mission.plan.tablet_ids:
+                save_lost_map(self._mission.directory, self._events[index].fault.at_s)
             _remove_directory(directory)
         if kind in ("wipe", "rollback"):
             directory.mkdir()
