@@ -26,8 +26,11 @@ def replace_file(path: Path, data: bytes) -> None:
         temporary_path.touch(path.stat().st_mode if is_replacement else 0o666)
         temporary_path.write_bytes(data)
         if is_replacement:
+            temporary_path.chmod(path.stat().st_mode)  # `touch` applies the umask.
             sync_path(temporary_path)
         temporary_path.replace(path)
+        if is_replacement:
+            sync_path(path.parent)
     except BaseException:
         with suppress(OSError):
             temporary_path.unlink()

@@ -32,7 +32,8 @@ def _follow_parent(clock: LiveClock, connections: Sized) -> None:
 
 
 def main() -> None:
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # The parent handles Ctrl-C.
+    # The parent handles Ctrl-C. uvicorn would replace `SIG_IGN`, but leaves the mask alone.
+    signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
     os.nice(_NICENESS)
     directory, run_id, host, port, token = json.loads(sys.stdin.readline())
     clock = LiveClock()

@@ -145,10 +145,11 @@ def _replace_files(output_path: Path, write_files: Callable[[Path], list[Path]])
         output_path.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=output_path.parent, prefix=".export-") as staging:
             paths = write_files(Path(staging) / output_path.name)
-            for (
-                path
-            ) in paths:  # Otherwise a power cut could leave neither the old file nor the new.
+            # Otherwise a power cut could leave neither the old file nor the new.
+            for path in paths:
                 sync_path(path)
-            return [path.replace(output_path.with_name(path.name)) for path in paths]
+            paths = [path.replace(output_path.with_name(path.name)) for path in paths]
+        sync_path(output_path.parent)
+        return paths
     except OSError as error:
         raise ValueError(f"cannot write {output_path}: {error.strerror}") from error
