@@ -41,7 +41,7 @@ class Operator:
                 self._proof_times_s.pop(shard, None)
             elif now >= self._proof_times_s.setdefault(shard, now) + _COMMAND_DELAY_S:
                 del self._proof_times_s[shard]
-                arguments = ["recover", str(path), "--shard", str(shard), "--yes"]
+                arguments = ["recover", str(path), "--shard", str(shard), "--yes", "--no-wait"]
                 if CliRunner().invoke(app, arguments, catch_exceptions=False).exit_code == 0:
                     self.recovered_shards.add(shard)
 

@@ -48,7 +48,7 @@ def flip_bit(path, offset, bit):
 
 class FakeDisk:
     quarantined_bytes = 0
-    override_token = None
+    recovery_request = b""
 
     def __init__(self, image=None):
         self.database = sqlite3.connect(":memory:")
@@ -70,6 +70,10 @@ class FakeDisk:
         self.database.commit()
         self.database.execute("BEGIN")
         self.on_sync()
+
+    def pop_recovery_request(self):
+        request, self.recovery_request = self.recovery_request, b""
+        return request
 
     def quarantine(self):
         self.database = sqlite3.connect(":memory:")

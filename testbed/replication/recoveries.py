@@ -1,19 +1,51 @@
 """Stalls a cluster, and applies the operator's recovery."""
 
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+from typer.testing import CliRunner
+
 from testbed.replication.clients import Client
 from testbed.replication.cluster import start_cluster
 from testbed.replication.damage import FileDisk
+from tilemesh.cli.main import app
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch
-from tilemesh.replication.sharding.override import diagnose_shard, write_override
+from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.sharding.diagnosis import diagnose_shard
+from tilemesh.replication.wire import ForceRecovery
+from tilemesh.runtime import local_recovery
 from tilemesh.runtime.run_directory import RunDirectory
 
 
-def override_shard(cluster, gone=(), **options):
+def create_recovery(cluster, gone=(), shard=0):
+    """Return what `tilemesh recover` makes of the disks of the replicas that are not `gone`."""
     databases = {n: r.disk.database for n, r in cluster.replicas.items() if n not in gone}
-    diagnosis = diagnose_shard(cluster.plan, 0, databases)
-    write_override(databases[diagnosis.survivor], diagnosis, **options)
-    cluster.replicas[diagnosis.survivor].disk.sync()
+    diagnosis = diagnose_shard(cluster.plan, shard, databases)
+    known_epoch = get_term_epoch(diagnosis.configuration_version[0])
+    return diagnosis.survivor_report and ForceRecovery(diagnosis.survivor_report, known_epoch)
+
+
+def send_recovery(cluster, recovery):
+    """Leave `recovery` on its survivor's disk each second for 30 s, like `tilemesh recover`."""
+
+    def leave_request():
+        disk = cluster.replicas[recovery.report.sender.node_id].disk
+        disk.recovery_request = msgspec.msgpack.encode([recovery])
+
+    for delay_s in range(30):
+        cluster.schedule(delay_s, leave_request)
+
+
+def recover_shard(cluster, gone=()):
+    send_recovery(cluster, create_recovery(cluster, gone))
+
+
+def invoke_recover(cluster, path, *arguments, answer=None):
+    """Run `tilemesh recover`, whose waits pass in the cluster's time."""
+    with mock.patch.object(local_recovery, "time", SimpleNamespace(sleep=cluster.run_for)):
+        return CliRunner().invoke(app, ["recover", str(path), *arguments], input=answer)
 
 
 def move_to_directory(cluster, path, gone=()):

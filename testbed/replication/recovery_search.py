@@ -8,11 +8,11 @@ import traceback
 from collections import Counter
 
 from testbed.replication.clients import Writer, create_submit, create_withdrawal
+from testbed.replication.recoveries import create_recovery, send_recovery
 from testbed.replication.search import FaultSearch
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Status, Submit
 from tilemesh.protocol.versions import get_epoch, remove_epoch
-from tilemesh.replication.sharding.override import diagnose_shard, write_override
 from tilemesh.replication.storage import archives, store
 
 
@@ -96,16 +96,11 @@ class RecoverySearch(FaultSearch):
     def _list_live_ids(self):
         return sorted(self.cluster.replicas.keys() - self.destroyed)
 
-    def _write_override(self, shard, node_ids):
+    def _run_command(self, shard, node_ids):
         """Do what `tilemesh recover` does on a host that has `node_ids` and names all others."""
-        disks = {n: self.cluster.replicas[n].disk for n in node_ids}
-        databases = {n: disk.database for n, disk in disks.items()}
-        diagnosis = diagnose_shard(self.cluster.plan, shard, databases)
-        if diagnosis.survivor is not None:
-            with databases[diagnosis.survivor] as database:
-                is_running = self.cluster.replicas[diagnosis.survivor].service is not None
-                write_override(database, diagnosis, is_running=is_running)
-            database.execute("BEGIN")
+        gone_ids = self.cluster.replicas.keys() - set(node_ids)
+        if recovery := create_recovery(self.cluster, gone_ids, shard):
+            send_recovery(self.cluster, recovery)
 
     def _recover_in_partition(self, node_id):
         cluster, choose = self.cluster, self.random
@@ -120,7 +115,7 @@ class RecoverySearch(FaultSearch):
         cluster.schedule(choose.uniform(20, 70), cluster.cut_links.difference_update, cut)
         cluster.run_for(choose.uniform(0, 25))
         for shard in self.shards:
-            self._write_override(shard, side)
+            self._run_command(shard, side)
 
     def _force_recovery(self, node_id, shard, epoch):
         """Like the tablet, repeat the recovery if a power loss has kept it from being stored."""
@@ -145,7 +140,7 @@ class RecoverySearch(FaultSearch):
             self.destroyed.add(member)
             self.cluster.replace_disk(member)
         self.lost_ids |= held_ids - self._list_held_ids()
-        return self._write_override(0, self._list_live_ids())
+        return self._run_command(0, self._list_live_ids())
 
     def _list_held_ids(self):
         databases = (self.cluster.replicas[n].disk.database for n in self._list_live_ids())

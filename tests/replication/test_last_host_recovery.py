@@ -5,10 +5,10 @@ import pytest
 from testbed.replication.clients import Client
 from testbed.replication.cluster import Cluster
 from testbed.replication.hosts import create_hosted_plan, list_nodes
-from testbed.replication.recoveries import override_shard
+from testbed.replication.recoveries import recover_shard
 from tilemesh.protocol.messages import Status
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.sharding.override import diagnose_shard
+from tilemesh.replication.sharding.diagnosis import diagnose_shard
 from tilemesh.replication.wire import ForceRecovery
 
 
@@ -41,7 +41,7 @@ def test_last_host_is_offered_a_recovery(replica_count, host_count, uses_tablet)
         report = max(list_reports(cluster), key=lambda report: report.log_end)
         cluster.send_message(TABLET_ID, report.sender.node_id, ForceRecovery(report))
     else:
-        override_shard(cluster, gone=cluster.replicas.keys() - list_nodes(cluster, 0))
+        recover_shard(cluster, gone=cluster.replicas.keys() - list_nodes(cluster, 0))
     cluster.run_for(60)
     assert detect_stall(cluster) == (False, False)
     version = client.write_delta(50, base_version=1).version

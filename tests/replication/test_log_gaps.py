@@ -167,32 +167,3 @@ def test_each_delta_of_a_lone_log_is_restored_on_its_base_or_within_a_view(seed)
             assert version <= views[tile].base_version
         else:
             assert payloads.count(merge.payload) == (tile in tiles)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no later base can be verified")
-def test_recovery_of_a_lone_log_without_its_outcomes_keeps_the_deltas_after_its_gap(
-    cluster, stopped_replicas
-):
-    damage_table(stopped_replicas[0].disk, "outcomes")
-    assert len(recover_lone_log(cluster, 3)) > 1
-
-
-lacks_stored_bases = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the parity is lost too, and only the last max_base_age bases are stored",
-)
-
-
-@lacks_stored_bases
-def test_recovery_of_a_lone_log_keeps_more_deltas_than_max_base_age(cluster, stopped_replicas):
-    assert len(recover_lone_log(cluster, 3)) >= 7
-
-
-@lacks_stored_bases
-def test_recovery_of_a_lone_log_keeps_the_deltas_of_a_hot_tile():
-    cluster = start_cluster(max_base_age=16)
-    Client(cluster).write_versions(30)
-    cluster.run_for(2)
-    *deltas, _ = recover_lone_log(cluster, 3)
-    assert [delta.delta_id.sequence for delta in deltas] == [0, *range(2, 30)]

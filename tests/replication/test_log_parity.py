@@ -16,7 +16,7 @@ from testbed.replication.damage import (
     restart_from_file,
 )
 from testbed.replication.log_gaps import recover_lone_log
-from tilemesh.replication.sharding.override import diagnose_shard
+from tilemesh.replication.sharding.diagnosis import diagnose_shard
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.parity import ParityTable
 

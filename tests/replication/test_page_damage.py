@@ -20,7 +20,6 @@ from testbed.replication.damage import (
 )
 from testbed.replication.fakes import PowerLossError
 from testbed.replication.log_gaps import recover_lone_log
-from testbed.replication.recoveries import override_shard
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.owner import ForeignDataError, Owner, check_owner, write_owner
 from tilemesh.replication.storage.records import RecordTable
@@ -109,9 +108,8 @@ def reopen_file(cluster, path):
     cluster.replicas[1].disk = FileDisk(path, None, use_fsync=False)
 
 
-@pytest.mark.parametrize("has_override", [False, True])
 @pytest.mark.parametrize("name", ["sqlite_schema", "owner", "log", "tiles"])
-def test_salvage_is_repeated_after_a_power_cut(tmp_path, name, has_override):
+def test_salvage_is_repeated_after_a_power_cut(tmp_path, name):
     database, path = open_image(create_image()), tmp_path / "node.sqlite"
     (tmp_path / "node.sqlite.damaged").write_bytes(b"an earlier file")
     cluster = start_cluster(max_base_age=16)
@@ -120,8 +118,6 @@ def test_salvage_is_repeated_after_a_power_cut(tmp_path, name, has_override):
     with cut_power, pytest.raises(PowerLossError):
         restart_from_file(cluster, 1, path, zero_root_page(database, name))
     reopen_file(cluster, path)
-    if has_override:
-        override_shard(cluster, {2, 3}, is_running=False)
     entries = store.read_entries(cluster.start_all().replicas[1].disk.database, 0)
     assert list(entries) == list(store.read_entries(database, 0))
 

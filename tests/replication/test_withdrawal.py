@@ -50,15 +50,17 @@ def test_withdrawal_gets_an_outcome_although_the_replicas_of_its_epoch_are_gone(
     assert heal_partition(cluster) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no side knows the other's outcomes")
-def test_withdrawal_is_final_although_both_sides_of_a_partition_are_recovered():
+def test_refusal_holds_only_in_its_epoch_if_both_sides_of_a_partition_are_recovered():
     cluster, client, leader, survivor = recover_during_partition()
     submit = create_submit(client.node_id, 0)
     withdrawal = create_withdrawal(submit, client.send_request(survivor, submit)[-1])
     *_, outcome = client.send_request(survivor, withdrawal)
     cluster.get_group(leader).record_client_epoch(cluster.now, withdrawal.epoch)
     cluster.get_group(leader).force_leadership(cluster.now)
-    assert (outcome.status, heal_partition(cluster)) != (Status.STALE_BASE, 1)
+    assert (outcome.status, heal_partition(cluster)) == (Status.STALE_BASE, 1)
+    *_, later_outcome = client.send_request(cluster.find_leader(), withdrawal)
+    assert later_outcome.status == Status.APPLIED
+    assert get_epoch(later_outcome.version) > get_epoch(outcome.version)
 
 
 def test_restorer_offers_no_entry_that_its_log_has_gained_in_the_current_epoch(cluster, client):

@@ -4,7 +4,7 @@ import pytest
 from testbed.replication.clients import Client, create_outcome_query, create_submit
 from testbed.replication.cluster import start_cluster
 from testbed.replication.copies import stall_applies
-from testbed.replication.recoveries import override_shard
+from testbed.replication.recoveries import recover_shard
 from tilemesh.protocol.messages import Outcome, Redirect, Status
 from tilemesh.replication.raft.messages import Append, AppendReply, Probe
 from tilemesh.replication.storage import store
@@ -65,7 +65,7 @@ def test_repeated_acknowledgement_needs_a_second_holder_after_the_request(cluste
     assert Status.APPLIED not in list_statuses(client.send_request(leader, query, wait_s=30))
 
 
-@pytest.mark.parametrize("fault", ["wipe_leader", "wipe_follower", "override"])
+@pytest.mark.parametrize("fault", ["wipe_leader", "wipe_follower", "recovery"])
 def test_entry_that_lost_a_copy_before_its_apply_waits_for_another_copy(cluster, client, fault):
     leader, (follower, third) = cluster.find_leader(), cluster.list_followers()
     survivor, wiped = (leader, follower) if fault == "wipe_follower" else (follower, leader)
@@ -77,9 +77,9 @@ def test_entry_that_lost_a_copy_before_its_apply_waits_for_another_copy(cluster,
         assert count_synced_copies(cluster, submit) == 2
         cluster.filter_message = lambda _, __, message: not has_entries(message)
         cluster.replace_disk(wiped)
-        if fault == "override":
+        if fault == "recovery":
             cluster.replace_disk(third)
-            override_shard(cluster)
+            recover_shard(cluster, gone=(wiped, third))
         cluster.start_all().run_for(1)
         cluster.run_until(lambda: cluster.get_status(survivor)["leading"], 30)
         answers = client.send_request(survivor, create_outcome_query(submit))

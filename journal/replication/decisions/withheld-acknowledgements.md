@@ -54,6 +54,10 @@ in-sync disk is old, where a short log would reuse versions.
 | 1 | 55 | 50 | 8.00 | 7.72 | 13.7 | 21.0 |
 | 2 | 75 | 80 | 7.77 | 7.96 | 24.2 | 33.4 |
 | 3 | 60 | 45 | 7.75 | 7.83 | 13.6 | 12.2 |
+| 4 | 50 | 55 | 7.32 | 8.17 | 9.5 | 14.2 |
+| 5 | 60 | 65 | 7.68 | 8.28 | 12.4 | 14.1 |
+| 6 | 60 | 60 | 7.02 | 7.38 | 14.7 | 11.9 |
 
-Time and bytes are within the noise of a seed. The wait for the spread now counts as acknowledgement latency, where it used to precede
+The mean time is 60 s before and 59 s after. The mean air is 4% higher, over missions that ended 2% later, which six runs cannot tell
+from noise. The wait for the spread now counts as acknowledgement latency, where it used to precede
 the submission.

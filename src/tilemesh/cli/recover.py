@@ -13,7 +13,7 @@ from tilemesh.protocol.versions import get_epoch
 from tilemesh.scenario.errors import ScenarioError
 
 if TYPE_CHECKING:
-    from tilemesh.replication.sharding.override import ShardDiagnosis
+    from tilemesh.replication.sharding.diagnosis import ShardDiagnosis
     from tilemesh.runtime.run_directory import RunDirectory
 
 
@@ -28,11 +28,15 @@ def recover_shards(
         typer.Option("--lost", metavar="NAME", help="A node to continue without. Repeatable."),
     ] = None,
     is_confirmed: Annotated[bool, typer.Option("--yes", help="Do not ask.")] = False,
+    waits: Annotated[
+        bool, typer.Option("--wait/--no-wait", help="Wait until each survivor has taken over.")
+    ] = True,
 ) -> None:
     """Make a shard that cannot recover by itself take writes again. Says first what may be lost."""
-    from tilemesh.replication.sharding.override import has_free_epochs, write_override
-    from tilemesh.runtime.deployment.mission_time import estimate_mission_time
-    from tilemesh.runtime.disk import connect_writable, create_override_token, is_database_open
+    from tilemesh.replication.raft.epochs import get_term_epoch
+    from tilemesh.replication.sharding.diagnosis import has_free_epoch
+    from tilemesh.replication.wire import ForceRecovery
+    from tilemesh.runtime.local_recovery import is_node_running, request_recoveries
     from tilemesh.runtime.run_directory import RunDirectory
 
     directory = RunDirectory(path)
@@ -51,14 +55,15 @@ def recover_shards(
         raise ScenarioError(
             f"no member or witness of shard {shard} is gone or empty; name one that is with --lost"
         )
-    overrides, failed_shards, acknowledgements = {}, [], _read_acknowledgements(directory, plan)
-    client_epochs = {
-        d.shard: get_epoch(max((r.get("version", 0) for r in acknowledgements[d.shard]), default=0))
-        for d in diagnoses
-    }
+    recoveries, failed_shards, acknowledgements = [], [], _read_acknowledgements(directory, plan)
     for diagnosis in diagnoses:
         if diagnosis.lost_count or diagnosis.is_stalled:
             typer.echo(_describe_members(plan, diagnosis, unread_reasons))
+        records, report = acknowledgements[diagnosis.shard], diagnosis.survivor_report
+        known_epoch = max(
+            get_term_epoch(diagnosis.configuration_version[0]),
+            get_epoch(max((record.get("version", 0) for record in records), default=0)),
+        )
         is_selected = diagnosis.is_stalled or shard is not None
         unread_names = [plan.get_node_name(m) for m in diagnosis.members if m in diagnosis.unread]
         if is_selected and unread_names:
@@ -71,55 +76,35 @@ def recover_shards(
         elif diagnosis.survivor is None and not unread_names:
             typer.echo("  No disk here holds any of its log, so the shard cannot be recovered.")
             failed_shards.append(diagnosis.shard)
-        elif is_selected and not has_free_epochs(plan, diagnosis, client_epochs[diagnosis.shard]):
+        elif is_selected and not has_free_epoch(plan, known_epoch):
             typer.echo(
                 "  Earlier recoveries have used up its epochs. Export the map, and plan anew."
             )
             failed_shards.append(diagnosis.shard)
         elif is_selected and diagnosis.survivor is not None:
-            overrides[diagnosis] = disk_names[diagnosis.survivor]
-            typer.echo(
-                f"  It will continue from the {diagnosis.last_index} log entries of "
-                f"{overrides[diagnosis]}."
-            )
-            records = acknowledgements[diagnosis.shard]
+            name = disk_names[diagnosis.survivor]
+            typer.echo(f"  It will continue from the {diagnosis.last_index} log entries of {name}.")
             typer.echo(_describe_loss(directory, plan, diagnosis.shard, disk_names, records))
+            if report and is_node_running(directory, name):
+                recoveries.append(ForceRecovery(report, known_epoch))
+            else:
+                typer.echo(
+                    f"  Refused, since {name} is not running on that disk. Start it and repeat "
+                    "this command, or name it with --lost to continue without it."
+                )
+                failed_shards.append(diagnosis.shard)
         elif diagnosis.lost_count:
             typer.echo(
                 "  It can heal by itself, once the others run and reach each other. If one of them "
                 f"is gone too, name it with --lost, or repeat with --shard {diagnosis.shard}."
             )
-    if not overrides:
+    if not recoveries:
         typer.echo("Nothing was changed.")
     elif not is_confirmed:
         typer.confirm("Accept this loss?", abort=True)
-    for diagnosis, name in overrides.items():
-        try:
-            is_running = is_database_open(database_path := directory.get_database_path(name))
-            token = None if is_running else create_override_token(database_path)
-            with connect_writable(database_path) as database, database:
-                write_override(
-                    database,
-                    diagnosis,
-                    client_epochs[diagnosis.shard],
-                    is_running=is_running,
-                    token=token,
-                    written_s=estimate_mission_time(directory),
-                )
-        except sqlite3.Error as error:
-            typer.echo(f"Shard {diagnosis.shard}: cannot write to the disk of {name}: {error}.")
-            failed_shards.append(diagnosis.shard)
-        else:
-            typer.echo(
-                f"Shard {diagnosis.shard}: {name} takes over "
-                f"{'now' if is_running else 'at its next start'}, unless the shard heals first. "
-                "If it restarts before the shard takes writes, repeat this command."
-                + (
-                    " Do so too if its files are copied or get another owner first, or if this "
-                    "host's clock is wrong. It waits until it reaches the tablet or a replica."
-                )
-                * (not is_running)
-            )
+    for result in request_recoveries(directory, plan, recoveries, waits=waits):
+        typer.echo(f"Shard {result.shard}: {result.description}")
+        failed_shards += [result.shard] * result.has_failed
     if failed_shards:
         typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")
         raise typer.Exit(1)
@@ -178,7 +163,7 @@ def _diagnose_shards(
     disk_names: dict[int, str],
     unread_ids: set[int],
 ) -> list["ShardDiagnosis"]:
-    from tilemesh.replication.sharding.override import diagnose_shard
+    from tilemesh.replication.sharding.diagnosis import diagnose_shard
     from tilemesh.replication.sharding.placement import plan_shards
 
     shards = range(len(plan_shards(plan).members))

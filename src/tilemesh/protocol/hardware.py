@@ -71,9 +71,8 @@ class Disk(Protocol):
         Raises `sqlite3.Error` while the file cannot be opened.
         """
 
-    @property
-    def override_token(self) -> int | None:
-        """The number that `tilemesh recover` left for this boot. No copy of the files has it."""
+    def pop_recovery_request(self) -> bytes:
+        """Take what `tilemesh recover` has left beside the database; empty if there is nothing."""
 
     def sync(self) -> None:
         """Commit and fsync. A crash discards all writes since the last `sync`.

@@ -59,10 +59,6 @@ class ReplicaContext:
     def database(self) -> sqlite3.Connection:
         return self._disk.database
 
-    @property
-    def override_token(self) -> int | None:
-        return self._disk.override_token
-
     def measure_flash_ratio(self, log_bytes: int) -> None:
         """Omit the root pages, which an empty database has too."""
         (root_count,) = self.database.execute("SELECT 1 + count(*) FROM sqlite_schema").fetchone()

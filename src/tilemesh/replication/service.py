@@ -10,6 +10,7 @@ import sqlite3
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
+import msgspec
 from msgspec.structs import replace
 
 from tilemesh.model.field.tile_state import TileState
@@ -127,7 +128,6 @@ class ReplicationService:
             return
         self._now = self._deadline_s = now
         try:
-            self._lock_database()
             if isinstance(message, ClientMessage):
                 self._handle_request(now, source, message)
             elif source <= self._context.replica_count and isinstance(message, GroupMessage):
@@ -151,7 +151,6 @@ class ReplicationService:
             if not self._is_open:
                 self._context.restart_transaction()
                 self._open_disk(now)
-            self._lock_database()
             if now >= self._tick_s:
                 self._run_timers(now)
             self._advance_shards(now)
@@ -273,14 +272,6 @@ class ReplicationService:
     def _can_store(self, now: float) -> bool:
         return now - self._write_failure_s >= _WRITE_RETRY_DELAY_S
 
-    def _lock_database(self) -> None:
-        """Take the write lock before any read, by a statement that changes nothing.
-
-        `tilemesh recover` writes too, and SQLite refuses a write after a read that it has outdated.
-        """
-        self._context.release_snapshot()
-        self._context.database.execute("DELETE FROM overrides WHERE 0")
-
     def _is_readable(self, tile: int) -> bool:
         shard = self._shards.get(self._context.placement.tile_shards[tile])
         return shard is not None and shard.is_readable
@@ -305,11 +296,20 @@ class ReplicationService:
                 TABLET_ID, shard.create_report(), key=("copy", message.shard)
             )
         elif isinstance(message, ForceRecovery):
-            report = message.report
-            shard = self._shards.get(report.shard)
-            if shard and report == shard.create_report() and not report.has_leader:
-                shard.group.force_leadership(now)
-                self._touched_shards[report.shard] = shard
+            self._handle_recovery(now, message)
+
+    def _handle_recovery(self, now: float, recovery: ForceRecovery) -> None:
+        if shard := self._shards.get(recovery.report.shard):
+            shard.handle_recovery(now, recovery)
+            self._touched_shards[recovery.report.shard] = shard
+
+    def _poll_local_recoveries(self, now: float) -> None:
+        if payload := self._platform.disk.pop_recovery_request():
+            try:
+                for recovery in msgspec.msgpack.decode(payload, type=list[ForceRecovery]):
+                    self._handle_recovery(now, recovery)
+            except msgspec.DecodeError:
+                self._context.counters["invalid_messages"] += 1
 
     def _handle_peer_message(self, now: float, source: int, message: GroupMessage) -> None:
         shard = self._shards.get(message.group)
@@ -344,6 +344,7 @@ class ReplicationService:
 
     def _run_timers(self, now: float) -> None:
         self._markers.run_timer(now)
+        self._poll_local_recoveries(now)
         shards = self._shards.values()
         for shard in shards:
             shard.run_timers(now)
@@ -391,7 +392,7 @@ class ReplicationService:
                     self._damaged_copy, self._salvages_log = copy, True
             disk.quarantine()
             context.counters["quarantines"] += 1
-        # A salvage commits the owner too. `tilemesh recover` writes neither it nor a shard.
+        # A salvage commits the owner too.
         is_unused = not store.list_shards(disk.database) and read_owner(disk.database) is None
         if is_unused and disk.quarantined_bytes and not self._damaged_copy:
             self._damaged_copy, self._salvages_log = copy_salvageable(disk, owner), True

@@ -63,11 +63,21 @@ class CopyReport(Message, frozen=True, tag=41):
     A leader that waits for a second host does not count, since only a recovery ends that wait.
     """
 
+    @property
+    def state(self) -> tuple[int, int, Configuration, tuple[int, int]]:
+        """What a recovery is bound to. A log with a gap has a copy id that its disk lacks."""
+        return self.sender.node_id, self.sender.nonce, self.configuration, self.log_end
+
 
 class ForceRecovery(Message, frozen=True, tag=42):
-    """The operator's override. It is void unless the recipient would still send `report`."""
+    """The operator's recovery, from a tablet or from `tilemesh recover`.
+
+    It is void if the recipient has a leader, or another `state` than `report`, as after a restart.
+    """
 
     report: CopyReport
+    known_epoch: Unsigned = 0
+    """The highest of the shard that the sender knows of. The recovery begins a later one."""
 
 
 class RestoreReply(Message, frozen=True, tag=61):

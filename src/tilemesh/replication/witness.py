@@ -34,7 +34,6 @@ class WitnessRecord(msgspec.Struct, array_like=True):
     copy_id: int = 0
     nonce: int = 0
     applied_index: int = 0
-    configured_s: int = 0
 
 
 VOTES: Final = RecordTable("votes", "shard", "slot", WitnessRecord)

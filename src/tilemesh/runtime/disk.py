@@ -40,11 +40,11 @@ class SqliteDisk:
         """
         self._path, self._flash_bytes, self._use_fsync = path, flash_bytes, use_fsync
         self._check_file = check_file
+        self._request_path = get_recovery_request_path(path)
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
         self._quarantined_path: Path | None = None
         self._inodes: dict[str, int] = {}
-        self.override_token: int | None = None
         try:
             self._database = self._open_database()
         except DATABASE_ERRORS as error:
@@ -55,6 +55,14 @@ class SqliteDisk:
         if self._database is None:
             self._database = self._open_database()
         return self._database
+
+    def pop_recovery_request(self) -> bytes:
+        """`tilemesh recover` repeats a request that fails here, and then reports the failure."""
+        with suppress(OSError):
+            payload = self._request_path.read_bytes()
+            self._request_path.unlink()
+            return payload
+        return b""
 
     def quarantine(self) -> None:
         self.close()
@@ -98,7 +106,6 @@ class SqliteDisk:
 
     def _open_database(self) -> sqlite3.Connection:
         self._check_file()
-        self._consume_override_token()
         database = sqlite3.connect(self._path)
         try:
             self._configure_database(database)
@@ -109,13 +116,6 @@ class SqliteDisk:
             self.quarantine()
             return self._open_database()
         return database
-
-    def _consume_override_token(self) -> None:
-        path = _get_token_path(self._path)
-        with _convert_os_error(), suppress(FileNotFoundError):
-            token = path.stat().st_ctime_ns
-            path.unlink()
-            self.override_token = token
 
     def _configure_database(self, database: sqlite3.Connection) -> None:
         execute = database.execute
@@ -279,22 +279,8 @@ def is_database_open(path: Path) -> bool:
     return False
 
 
-def create_override_token(path: Path) -> int:
-    """Return the `override_token` that the next boot on the closed database `path` will have.
-
-    It is the change time of an empty file, which that boot deletes. No copy can set that time.
-    """
-    token_path = _get_token_path(path)
-    with _convert_os_error():
-        with suppress(FileExistsError):
-            token_path.touch(exist_ok=False)
-        sync_path(token_path)
-        sync_path(path.parent)
-        return token_path.stat().st_ctime_ns
-
-
-def _get_token_path(path: Path) -> Path:
-    return path.with_name("override.token")
+def get_recovery_request_path(database_path: Path) -> Path:
+    return database_path.with_name("recovery.request")
 
 
 def copy_database(source: Path, destination: Path) -> None:

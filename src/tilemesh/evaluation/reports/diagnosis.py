@@ -12,7 +12,7 @@ from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.trajectories import read_positions
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.sharding.override import ShardDiagnosis, diagnose_shard
+from tilemesh.replication.sharding.diagnosis import ShardDiagnosis, diagnose_shard
 from tilemesh.runtime.radio_models import Link, RadioSite, load_radio_model
 from tilemesh.runtime.records import CRASH_KINDS, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory

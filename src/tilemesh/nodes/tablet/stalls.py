@@ -85,7 +85,8 @@ class StallMonitor:
         stall, best = self._describe_stall(shard, survey.since_s, reports)
         if stall.recovery_id in self.approved_ids and now - survey.forced_s > _RESEND_INTERVAL_S:
             survey.forced_s, survivor = now, best.sender.node_id
-            self._context.send_message(now, survivor, ForceRecovery(best), TrafficClass.CONTROL)
+            recovery = ForceRecovery(best, self._find_known_epoch(shard, reports))
+            self._context.send_message(now, survivor, recovery, TrafficClass.CONTROL)
             self._directory.reset_route(shard, survivor)
             self._seen_indices.pop(shard, None)
         return stall
@@ -103,14 +104,16 @@ class StallMonitor:
         }
         for report in reports:
             replicas.update((report.sender.node_id, *report.configuration.list_voter_ids()))
-        epoch = max(
+        query = CopyQuery(shard, self._find_known_epoch(shard, reports))
+        for replica in sorted(replicas.intersection(order)):
+            self._context.send_message(now, replica, query, TrafficClass.CONTROL)
+
+    def _find_known_epoch(self, shard: int, reports: list[CopyReport]) -> int:
+        return max(
             find_held_epoch(self._views, self._context.placement.get_tiles(shard)),
             get_epoch(self._directory.get_route(shard).min_index or 0),
             *(get_term_epoch(report.configuration.term) for report in reports),
         )
-        query = CopyQuery(shard, epoch)
-        for replica in sorted(replicas.intersection(order)):
-            self._context.send_message(now, replica, query, TrafficClass.CONTROL)
 
     def _describe_stall(
         self, shard: int, since_s: float, reports: list[CopyReport]

@@ -16,11 +16,6 @@ def get_term_epoch(term: int) -> int:
     return term // TERMS_PER_EPOCH
 
 
-def is_own_epoch(epoch: int, node_id: int, replica_count: int) -> bool:
-    """Return whether `node_id` is the replica that may begin `epoch`."""
-    return (epoch - node_id) % replica_count == 0
-
-
 def choose_epoch_term(known_epoch: int, node_id: int, replica_count: int) -> int:
     """Return the first term of the first epoch after `known_epoch` that `node_id` may begin."""
     return TERMS_PER_EPOCH * (known_epoch + 1 + (node_id - known_epoch - 1) % replica_count)

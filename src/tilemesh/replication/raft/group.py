@@ -237,7 +237,7 @@ class Group:
         return deadline_s
 
     def force_leadership(self, now: float) -> None:
-        """The operator's override: declare every other voter lost, and continue from this log."""
+        """The operator's recovery: declare every other voter lost, and continue from this log."""
         log, members, term = self.log, (self._host.node_id,), self._choose_epoch_term()
         if term >= TERM_LIMIT:
             return
@@ -328,8 +328,6 @@ class Group:
         for replica in append.silent_ids:
             self._host.peers.record_report(now, replica)
         if append.configuration:
-            if append.configuration.version > log.configuration.version:
-                self._store_configuration_time(int(now))
             self._store_configuration(now, append.configuration)
         configuration = log.configuration
         is_committed = configuration.version == (append.term, append.committed_sequence)
@@ -349,8 +347,6 @@ class Group:
     def _handle_state(self, now: float, source: int, state: PeerState) -> None:
         was_recovering = self.is_recovering
         self._store_configuration(now, state.configuration)
-        if state.configuration.version == self.log.configuration.version:
-            self._store_configuration_time(state.configured_s)
         if state.term == self.log.term:
             self._drop_leader(now, source)
         if self.leader:
@@ -371,11 +367,6 @@ class Group:
                 self._election_s = max(self._election_s, now + _VOTE_TIMEOUT_S)
         self._may_be_voter |= self.is_recovering
         self.log.store_configuration(configuration)
-
-    def _store_configuration_time(self, configured_s: int) -> None:
-        if configured_s > self.log.record.configured_s:
-            self.log.record.configured_s = configured_s
-            self.log.save_record()
 
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
@@ -431,9 +422,7 @@ class Group:
 
     def _send_state(self, destination: int) -> None:
         log = self.log
-        state = PeerState(
-            log.group, log.term, log.configuration, bool(self.leader), log.record.configured_s
-        )
+        state = PeerState(log.group, log.term, log.configuration, bool(self.leader))
         self._host.send_message(destination, state, key=("state", self.log.group))
 
     def _check_quorum(self, now: float, leader: Leader) -> None:

@@ -30,8 +30,6 @@ class Record(Protocol):
     copy_id: int
     applied_index: int
     configuration: Configuration
-    configured_s: int
-    """See `PeerState`."""
 
 
 class Log(ABC, Generic[Command]):

@@ -162,8 +162,6 @@ class PeerState(GroupMessage, frozen=True, tag=38):
 
     configuration: Configuration
     is_leader: bool = False
-    configured_s: Unsigned = 0
-    """When a leader delivered `configuration`, or 0 if unknown. It can only void an override."""
 
 
 class TransferLeadership(GroupMessage, frozen=True, tag=39):

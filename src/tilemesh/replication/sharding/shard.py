@@ -19,26 +19,25 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.protocol.versions import EPOCH_COUNT, get_epoch
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.messages import Append, GroupMessage, Heartbeat
 from tilemesh.replication.restore.pending import PendingRestorations
 from tilemesh.replication.restore.restorer import Restorer
+from tilemesh.replication.sharding.diagnosis import lacks_second_host
 from tilemesh.replication.sharding.gap_repair import GapRepair
 from tilemesh.replication.sharding.launch import Dormancy
-from tilemesh.replication.sharding.override import is_override_valid, lacks_second_host
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
-from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.shard_log import ShardLog
-from tilemesh.replication.storage.store import OVERRIDES
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.wire import (
     CopyReport,
     DiskFailure,
+    ForceRecovery,
     GapQuery,
     GapReply,
     RestoreReply,
@@ -57,13 +56,6 @@ _REPAIR_PAUSE_S: Final = 6
 _PAUSE_REPEAT_S: Final = 1.0
 _MAX_PAUSED_COUNT: Final = 64
 _RATE_WINDOW_S: Final = 20
-_OVERRIDE_DELAY_S: Final = 12.0
-"""A shard is given this long to find a leader by itself."""
-_OVERRIDE_LIFETIME_S: Final = 30.0
-"""A shard that is connected this much later did not need it. Earlier, a loss may be undetected."""
-_OVERRIDE_CHECK_INTERVAL_S: Final = 3.0
-_EPOCH_SKIP_DIVISOR: Final = 16
-"""A stopped survivor skips a random number of epochs, up to this part of the remaining ones."""
 _REPORT_INTERVAL_S: Final = 8.0
 _FIXED_BYTES: Final = 6500
 _MAX_DEFERRED_COUNT: Final = 24
@@ -93,11 +85,7 @@ class Shard:
         self._paused_s: dict[int, float] = {}
         """By scout, when it was last told to wait."""
         self._placer: Placer | None = None
-        self._connected_s = self._override_check_s = now
         self._report_s = now
-        self._override_seen_s = math.inf
-        self._has_boot_override = True
-        """False once this boot has seen the disk without an override."""
         self._applied_counts: deque[list[int]] = deque(maxlen=_RATE_WINDOW_S)
         """[second, deltas applied in it]."""
 
@@ -180,6 +168,12 @@ class Shard:
             redirect = self.create_redirect(now)
             self._context.send_message(client, redirect, key=("redirect", self.log.group))
 
+    def handle_recovery(self, now: float, recovery: ForceRecovery) -> None:
+        report = self.create_report()
+        if report.state == recovery.report.state and not report.has_leader:
+            self.group.record_client_epoch(now, recovery.known_epoch)
+            self.group.force_leadership(now)
+
     def handle_restore(
         self, now: float, source: int, message: RestoreRequest | RestoreReply
     ) -> None:
@@ -223,7 +217,6 @@ class Shard:
                 self._announce_leadership(self._paused_s)
                 self._paused_s.clear()
                 placer.leader.has_paused_clients = False
-        self._check_override(now)
         if now >= self._report_s and group.needs_operator(now):
             self._report_s = now + _REPORT_INTERVAL_S
             self._context.send_message(
@@ -266,61 +259,6 @@ class Shard:
 
     def _has_entries_to_apply(self) -> bool:
         return self.log.unapplied_count > 0
-
-    def _check_override(self, now: float) -> None:
-        if is_connected := self.group.is_connected(now):
-            self._connected_s = now
-        if now < self._override_check_s:
-            return
-        context, log = self._context, self.log
-        self._override_check_s = now + _OVERRIDE_CHECK_INTERVAL_S
-        try:
-            override = OVERRIDES.read(context.database, log.group, 0)
-        except CorruptRecordError:  # No restart would repair it. The operator must decide again.
-            OVERRIDES.delete(context.database, log.group, 0)
-            return
-        self._override_seen_s = min(self._override_seen_s, now) if override else math.inf
-        if override is None:
-            self._has_boot_override = False
-            return
-        if override.nonce is None and override.token == context.override_token:
-            override = msgspec.structs.replace(override, nonce=log.record.nonce)
-            OVERRIDES.write(context.database, log.group, 0, override)
-        is_expired = is_connected and now - self._override_seen_s > _OVERRIDE_LIFETIME_S
-        written_s = override.written_s
-        has_heard_leader = (
-            self.group.follower is not None
-            or not self.group.is_recovering
-            or written_s is None  # Without a credible time, any repair may follow the command.
-            or not log.record.configured_s <= written_s <= now
-        )
-        if not is_expired and is_override_valid(
-            override,
-            context.node_id,
-            context.replica_count,
-            log.record,
-            has_heard_leader=has_heard_leader,
-        ):
-            if self._has_boot_override and self._is_isolated():
-                self._connected_s = now  # It can neither commit, nor learn that it is not needed.
-            if now - self._connected_s < _OVERRIDE_DELAY_S:
-                due_s = self._connected_s + _OVERRIDE_DELAY_S
-                self._override_check_s = min(self._override_check_s, due_s)
-                return
-            known_epoch = max(override.known_epoch, log.epoch)
-            if self._has_boot_override:  # On an old disk, it may have begun the next epoch before.
-                skip_limit = max(1, (EPOCH_COUNT - known_epoch) // _EPOCH_SKIP_DIVISOR)
-                known_epoch += context.replica_count + context.random.randrange(skip_limit)
-            self.group.record_client_epoch(now, known_epoch)
-            self.group.force_leadership(now)
-        self._override_seen_s = math.inf
-        OVERRIDES.delete(context.database, log.group, 0)
-
-    def _is_isolated(self) -> bool:
-        """Return whether neither the tablet nor another replica has a route."""
-        context = self._context
-        other_ids = set(range(TABLET_ID, context.replica_count + 1)) - {context.node_id}
-        return all(context.mesh.estimate_cost(node_id) == math.inf for node_id in other_ids)
 
     def _choose_restore_target(self, now: float) -> int:
         """Only a member watches the leader, so the others try each member in turn."""

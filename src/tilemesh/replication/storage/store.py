@@ -55,8 +55,6 @@ class ShardRecord(msgspec.Struct, array_like=True):
     """Of the last start. Only `tilemesh recover` reads it."""
     archive_commit_indices: dict[int, int] = {}
     """By archive key, the commit index that its log had, if that is known."""
-    configured_s: int = 0
-    """See `PeerState`. Version 5 lacks it."""
 
 
 class _MembershipChange(msgspec.Struct, array_like=True, tag=32):
@@ -73,21 +71,6 @@ class OutcomeRecord(msgspec.Struct, frozen=True, array_like=True):
     version: int
     index: int
     """The log index of the delta; 0 if it was refused without a log entry."""
-
-
-class Override(msgspec.Struct, frozen=True, array_like=True):
-    applied_index: int
-    """The shard's applied index when the operator decided."""
-    configuration_version: tuple[int, int] = (0, 0)
-    """Of the survivor at that time. Version 4 lacks this field and the following ones."""
-    known_epoch: int = 0
-    """The highest on any disk or in any history that the command has read."""
-    nonce: int | None = None
-    """Of the only boot that may use it, since a later one may have an old disk. None: the next."""
-    token: int | None = None
-    """The `Disk.override_token` of that next boot. Version 5 lacks this field and the next."""
-    written_s: float | None = None
-    """The mission time of the command, if its host knows that."""
 
 
 class StoredTile(NamedTuple):
@@ -107,10 +90,10 @@ SHARDS: Final = RecordTable("shards", "shard", "slot", ShardRecord)
 LOG: Final = ParityTable("log", "shard", "log_index", StoredEntry)
 OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
-OVERRIDES: Final = RecordTable("overrides", "shard", "slot", Override)
-"""Written by `tilemesh recover`."""
 MARKERS: Final = RecordTable("markers", "slot", "key", MarkerRecord)
-_TABLES: Final = (SHARDS, LOG, LOG.parities, OUTCOMES, TILES, OVERRIDES, MARKERS, OWNER)
+_TABLES: Final = (SHARDS, LOG, LOG.parities, OUTCOMES, TILES, MARKERS, OWNER)
+_OVERRIDES_SCHEMA: Final = RecordTable("overrides", "shard", "slot", msgspec.Raw).schema
+"""Of a table up to version 6, which `upgrade_disk` drops."""
 
 
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
@@ -129,6 +112,7 @@ def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     database = disk.database
     (version,) = database.execute("PRAGMA user_version").fetchone()
     if version != OLDEST_FORMAT_VERSION:
+        database.execute("DROP TABLE IF EXISTS overrides")
         create_tables(database)
         write_owner(database, create_owner(plan, node_id))
         return
@@ -156,7 +140,7 @@ def is_initialized(database: sqlite3.Connection) -> bool:
 def check_database(database: sqlite3.Connection) -> None:
     """Raise one of `DATABASE_ERRORS` unless the header, the schema and all pages are intact."""
     FORMAT.read_version(database)
-    check_structure(database, {table.schema for table in _TABLES})
+    check_structure(database, {_OVERRIDES_SCHEMA, *(table.schema for table in _TABLES)})
 
 
 def salvage_records(
@@ -168,9 +152,7 @@ def salvage_records(
     """
     create_tables(database)
     for table in _TABLES:
-        if table not in (OUTCOMES, TILES) and (
-            copies_log or table not in (LOG, LOG.parities, OVERRIDES)
-        ):
+        if table not in (OUTCOMES, TILES) and (copies_log or table not in (LOG, LOG.parities)):
             table.copy_intact_records(damaged, database)
     for shard in SHARDS.list_owners(database):
         mark_state_lost(database, shard)

@@ -1,8 +1,4 @@
-"""The operator's override from the replicas' disks, as `tilemesh recover` makes it.
-
-The override is a record on the disk of the member with the most recent log. When that replica
-finds it, it makes itself the only voter, and then recruits new members and witnesses.
-"""
+"""Tells from the replicas' disks whether a shard can heal, and which survivor could recover it."""
 
 import sqlite3
 from collections.abc import Collection, Mapping, Set
@@ -13,11 +9,11 @@ from typing import NamedTuple
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import quorum
-from tilemesh.replication.raft.epochs import get_term_epoch, is_own_epoch
 from tilemesh.replication.raft.messages import Configuration, Incarnation
 from tilemesh.replication.raft.voter_selection import has_several_hosts
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import archives, store
+from tilemesh.replication.wire import CopyReport
 from tilemesh.replication.witness import VOTES, WitnessRecord
 
 
@@ -36,6 +32,8 @@ class ShardDiagnosis:
     """Voters that have kept it, but have restarted since the configuration named them."""
     survivor: int | None
     """The member with the most recent log, else any replica with a part of it, else None."""
+    survivor_report: CopyReport | None
+    """What the boot that last wrote its disk would report without a leader; None if damaged."""
     last_index: int
     voter_count: int
     has_quorum: bool
@@ -56,11 +54,11 @@ class ShardDiagnosis:
 class _Copy(NamedTuple):
     terms: list[int]
     """Of each entry, from index 0."""
-    record: store.ShardRecord | WitnessRecord | None
-    """None if it is missing, or if it or the log is damaged."""
+    record: store.ShardRecord | WitnessRecord | None = None
+    """None if it is missing or damaged."""
+    is_intact: bool = False
+    """The record and the whole log can be read."""
     has_archive: bool = False
-    configuration: Configuration | None = None
-    """Of the stored record, even if the log is damaged."""
 
     @property
     def has_entries(self) -> bool:
@@ -69,6 +67,18 @@ class _Copy(NamedTuple):
     @property
     def log_end(self) -> tuple[int, int]:
         return self.terms[-1], len(self.terms) - 1
+
+    def get_incarnation(self, node_id: int) -> Incarnation:
+        """Return that of the last start, or one that matches no voter if the copy is damaged."""
+        if self.record and self.is_intact:
+            return Incarnation(node_id, self.record.copy_id, self.record.nonce)
+        return Incarnation(node_id, -1, 0)
+
+    def create_report(self, node_id: int, shard: int) -> CopyReport | None:
+        if self.record is None:
+            return None
+        sender = Incarnation(node_id, self.record.copy_id, self.record.nonce)
+        return CopyReport(shard, sender, self.record.configuration, self.log_end, has_leader=False)
 
 
 def diagnose_shard(
@@ -82,14 +92,11 @@ def diagnose_shard(
     configuration: Configuration = max(
         [
             plan_shards(plan).create_configuration(shard),
-            *(copy.configuration for copy in copies.values() if copy.configuration),
+            *(copy.record.configuration for copy in copies.values() if copy.record),
         ],
         key=lambda each: (each.version, not each.previous_voters),
     )
-    responders = {
-        n: Incarnation(n, c.record.copy_id, c.record.nonce) if c.record else Incarnation(n, -1, 0)
-        for n, c in copies.items()
-    }
+    responders = {node_id: copy.get_incarnation(node_id) for node_id, copy in copies.items()}
     participants = reversed(configuration.list_participants())
     unread = {node.node_id: node for node in participants if node.node_id in unread_ids}
     responders |= unread
@@ -110,6 +117,9 @@ def diagnose_shard(
         empty=empty,
         restarted=tuple(voter.node_id for voter in intact if voter != responders[voter.node_id]),
         survivor=survivor,
+        survivor_report=copies[survivor].create_report(survivor, shard)
+        if survivor is not None
+        else None,
         last_index=0 if survivor is None else copies[survivor].log_end[1],
         voter_count=len(configuration.voters),
         has_quorum=quorum.is_quorum(configuration, responders.values()),
@@ -150,78 +160,20 @@ def _has_complete_log(
     )
 
 
-def has_free_epochs(plan: MissionPlan, diagnosis: ShardDiagnosis, client_epoch: int) -> bool:
-    """Return whether the survivor can skip the epochs that it must, and then begin its own."""
-    known_epoch = max(client_epoch, get_term_epoch(diagnosis.configuration_version[0]))
-    return known_epoch + 3 * plan.replica_count < EPOCH_COUNT
-
-
-def write_override(
-    database: sqlite3.Connection,
-    diagnosis: ShardDiagnosis,
-    client_epoch: int = 0,
-    *,
-    is_running: bool = True,
-    token: int | None = None,
-    written_s: float | None = None,
-) -> None:
-    """Write the override to the survivor's database. The caller commits."""
-    if not store.is_initialized(database):
-        store.create_tables(database)
-    record = store.SHARDS.read(database, diagnosis.shard, 0) or store.ShardRecord()
-    version = diagnosis.configuration_version
-    known_epoch = max(client_epoch, get_term_epoch(version[0]))
-    nonce = record.nonce if is_running else None
-    is_state_lost = record.applied_index == store.UNKNOWN_APPLIED_INDEX
-    applied_index = diagnosis.last_index if is_state_lost else record.applied_index
-    override = store.Override(applied_index, version, known_epoch, nonce, token, written_s)
-    store.OVERRIDES.write(database, diagnosis.shard, 0, override)
-
-
-def is_override_valid(
-    override: store.Override,
-    node_id: int,
-    replica_count: int,
-    record: store.ShardRecord,
-    *,
-    has_heard_leader: bool,
-) -> bool:
-    """It is void if the shard has applied entries, been repaired or been recovered since.
-
-    A newer configuration shows a repair, or another replica's recovery, only if this boot
-    `has_heard_leader`, or of one after the command. Otherwise it may be the last one of the lost
-    members, which the command could not read.
-
-    A lower applied index only shows that damaged tiles are being rebuilt.
-    """
-    if override.nonce != record.nonce:
-        return False
-    configuration, version = record.configuration, override.configuration_version
-    is_repaired = (
-        has_heard_leader
-        and configuration.version > version
-        and configuration.allows_commits
-        and configuration.members[0] != node_id
-    )
-    epoch = get_term_epoch(configuration.term)
-    is_own_recovery = epoch > override.known_epoch and is_own_epoch(epoch, node_id, replica_count)
-    is_recovered = epoch > get_term_epoch(version[0]) and (has_heard_leader or is_own_recovery)
-    return record.applied_index <= override.applied_index and not (is_repaired or is_recovered)
+def has_free_epoch(plan: MissionPlan, known_epoch: int) -> bool:
+    """Return whether every replica can begin an epoch after `known_epoch`."""
+    return known_epoch + len(plan.replica_ids) < EPOCH_COUNT
 
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
     """A damaged log counts up to the first entry that parity cannot rebuild."""
-    terms, configuration = [0], None
+    terms, record = [0], None
     with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
         if node_id == TABLET_ID:
-            votes = VOTES.read(database, shard, 0)
-            return _Copy(terms, votes, configuration=votes.configuration if votes else None)
+            return _Copy(terms, VOTES.read(database, shard, 0), is_intact=True)
         if shard in store.list_shards(database):
             with suppress(sqlite3.DatabaseError):
-                configuration = store.read_shard_record(database, shard).configuration
+                record = store.read_shard_record(database, shard)
             terms.extend(entry.term for entry in store.LOG.scan_repaired(database, shard))
-            has_archive = bool(archives.list_archives(database, shard))
-            return _Copy(
-                terms, store.read_shard_record(database, shard), has_archive, configuration
-            )
-    return _Copy(terms, None, configuration=configuration)
+            return _Copy(terms, record, True, bool(archives.list_archives(database, shard)))
+    return _Copy(terms, record)
