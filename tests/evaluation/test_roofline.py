@@ -11,6 +11,7 @@ from tilemesh import api
 from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.node_series import read_node_series
 from tilemesh.evaluation.reports.roofline import ResourceUse, Roofline
+from tilemesh.evaluation.reports.summary import summarize_report
 from tilemesh.evaluation.run_evaluation import evaluate_run, read_report
 from tilemesh.evaluation.scoring.scores import Failure, ScoreSample
 from tilemesh.runtime.records import OutageRecord
@@ -147,13 +148,22 @@ def test_samples_from_before_the_loss_of_the_tablets_disk_are_kept(tmp_path, fau
     assert evaluate_run(tmp_path) == report
 
 
-def test_collapse_is_the_cause_of_a_map_that_became_unusable(tmp_path):
-    faults = "faults=[{at_s=62, kind='collapse', floors=[1]}]"
-    report = run_mission(tmp_path, faults, "duration_s=70", "building.width_m=20")
-    assert report.roofline.binding == "collapse"
-    text = (tmp_path / "report.html").read_text()
-    assert "The binding limit was the collapse at 62 s" in text
-    assert "hit no node" not in text
+@pytest.mark.parametrize("earlier_intervals_s", [((50, 75),), ()])
+def test_collapse_is_the_cause_of_a_map_with_closed_holes(mission, earlier_intervals_s):
+    fault = replace(mission.report.faults[0], kind="collapse", at_s=80, end_s=80, nodes=())
+    fault = replace(fault, note="slabs fell on floors [1]")
+    intervals_s = (*earlier_intervals_s, (105, 300))
+    report = replace(mission.report, explored_s=80, time_to_usable_s=105, faults=(fault,))
+    report = replace(report, usable_intervals_s=intervals_s)
+    samples = [ScoreSample(100, (), None, (Failure(3, "open_hole_share", None, 0.8, 0.9),))]
+    plan = RunDirectory(mission.directory).read_plan()
+    assert find_bottleneck(report, Roofline(105, {}), plan, samples) == (
+        "collapse",
+        "The binding limit was the collapse at 80 s: the map was usable 25 s later.",
+    )
+    summary = " ".join(summarize_report(report))
+    assert "At 80 s, a collapse: slabs fell on floors [1]." in summary
+    assert ("50 to 75 s, until the collapse at 80 s" in summary) == bool(earlier_intervals_s)
 
 
 def test_channel_carries_every_frame_if_all_nodes_are_in_range(tmp_path):
