@@ -13,7 +13,7 @@ from testbed.nodes.recoveries import (
     read_stalls,
 )
 from tilemesh.evaluation.audit.run_audit import audit_run
-from tilemesh.protocol.messages import RestoredDelta, Submit
+from tilemesh.protocol.messages import Outcome, RestoredDelta, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.wire import RestoreRequest
 
@@ -28,7 +28,12 @@ def test_recovery_that_loses_deltas_keeps_the_map_and_takes_writes(start_swarm):
     lossy_shards = {stall.shard for stall in approve_stalls(swarm) if stall.lost_entry_count}
     assert lossy_shards
     swarm.run_for(50)
-    new_tiles = {ack["tile"] for ack in swarm.read_history("ack") if ack["t"] > 100}
+    committed_ids = {  # The two survivors share a floor, so they withhold acknowledgements.
+        str(envelope.message.delta_id)
+        for envelope in swarm.list_deliveries(Outcome)
+        if envelope.t > 100 and envelope.message.status in (Status.APPLIED, Status.WITHHELD)
+    }
+    new_tiles = {s["tile"] for s in swarm.read_history("submit") if s["delta"] in committed_ids}
     assert lossy_shards <= {swarm.placement.tile_shards[t] for t in new_tiles & expected.keys()}
 
     swarm.restart_node(TABLET_ID, wipes_disk=True)

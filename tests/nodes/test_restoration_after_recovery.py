@@ -12,6 +12,8 @@ from testbed.nodes.recoveries import (
     require_precondition,
 )
 from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.protocol.mission import TABLET_ID
@@ -189,3 +191,36 @@ def test_tile_is_outdated_while_a_returned_replica_restores_its_deltas(start_swa
     require_precondition(restored_tiles - initial_tiles, "current tiles gain restored deltas")
     assert restored_tiles <= outdated_tiles
     assert read_outdated_tiles() <= initial_tiles
+
+
+def recover_during_partition(swarm, until_s):
+    while swarm.now < until_s:
+        swarm.run_for(2)
+        approve_stalls(swarm)
+    statuses = (swarm.get_node(n).get_status() for n in swarm.replica_ids)
+    require_precondition(any(any(s["log_epochs"].values()) for s in statuses), "a recovery")
+
+
+def test_run_drains_only_once_the_other_side_of_a_recovery_is_restored(start_swarm):
+    partition = 'faults=[{at_s=50, kind="partition", floors=[0], duration_s=150}]'
+    drones = "swarm.replicas=9", "swarm.drones=12", "sensor.rate_hz=0.34"
+    swarm = start_swarm("building.floors=3", *drones, partition, "duration_s=100", "drain_s=300")
+    recover_during_partition(swarm, 110)
+    swarm.drain()
+    assert swarm.now > 200
+    assert any(envelope.message.commands for envelope in swarm.list_deliveries(RestoreRequest))
+    assert audit_run(swarm.mission.directory.path).violations == []
+
+
+def test_restoration_of_all_shards_fits_the_smallest_memory(start_swarm):
+    partition = 'faults=[{at_s=30, kind="partition", floors=[0], duration_s=80}]'
+    building = "building.floors=3", "building.width_m=16", "building.depth_m=16"
+    drones = "swarm.replicas=8", "swarm.drones=14", "sensor.rate_hz=0.5"
+    memory = f"swarm.memory_bytes={estimate_min_memory_bytes(6)}"
+    swarm = start_swarm(*building, *drones, memory, partition, "duration_s=110", "drain_s=250")
+    recover_during_partition(swarm, 110)
+    swarm.drain()
+    requests = (e for e in swarm.list_deliveries(RestoreRequest) if e.message.commands)
+    senders = {(e.source, e.message.shard) for e in requests if e.source != TABLET_ID}
+    assert len(senders) > len({source for source, _ in senders})
+    assert audit_run(swarm.mission.directory.path).violations == []

@@ -69,6 +69,7 @@ def test_restorer_offers_no_entry_that_its_log_has_gained_in_the_current_epoch(c
     restorer, now = shard._restorer, cluster.now + 20
     shard.log.record.term = TERMS_PER_EPOCH
     restorer.poll(cluster.now)
+    restorer.handle_reply(now, RestoreReply(0, restorer.poll(now).request_id, ()))
     request = restorer.poll(now)
     shard.log.append_entry(Entry(TERMS_PER_EPOCH, create_submit(client.node_id, 1)))
     restorer.handle_reply(now, RestoreReply(0, request.request_id, (1,)))

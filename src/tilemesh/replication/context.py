@@ -47,6 +47,8 @@ class ReplicaContext:
         self.is_memory_low = False
         self.led_count = 1
         """How many shards this replica leads; at least 1."""
+        self.restoration_queue: list[int] = []
+        """The shards that have deltas to restore; see `Restorer`."""
         self.peak_writer_count = 0
         self.longest_wait_s = 0.0
         self._disk = platform.disk

@@ -7,6 +7,7 @@ repairs its records, and recovers from its peers.
 
 import math
 import sqlite3
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
@@ -20,6 +21,7 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.marker_messages import MarkerRequest
 from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.marker_copies import MarkerCopies
 from tilemesh.replication.raft.log import DivergedLogError
@@ -82,6 +84,7 @@ class ShardInfo(NamedTuple):
     """Offset by the epoch; see `protocol.versions`."""
     is_withholding: bool = False
     """This replica leads and commits, but does not acknowledge; see `admission.spread`."""
+    term: int = 0
 
 
 class ReplicationService:
@@ -185,6 +188,7 @@ class ReplicationService:
             **context.counters,
             "peak_writers": context.peak_writer_count,
             "longest_wait_s": round(context.longest_wait_s, 3),
+            **self._get_recovery_status(),
             "leading": {
                 shard_id: shard.count_recent_deltas(self._now)
                 for shard_id, shard in self._shards.items()
@@ -209,6 +213,40 @@ class ReplicationService:
             },
         }
 
+    def _get_recovery_status(self) -> dict[str, Any]:
+        """Return what tells whether the superseded logs of a recovery are restored."""
+        shards, get_tiles = self._shards.items(), self._context.placement.get_tiles
+        recovered_ids = (n for n, shard in shards if shard.group.leader and shard.log.epoch)
+        return {
+            "is_restoring": any(shard.is_restoring for _, shard in shards),
+            "log_epochs": {
+                shard_id: shard.log.epoch
+                for shard_id, shard in shards
+                if shard.log.last_index or shard.log.archive_count
+            },
+            "recovered_versions": [
+                (tile, version)
+                for shard_id in recovered_ids
+                for tile in get_tiles(shard_id)
+                if remove_epoch(version := self._tiles.versions[tile])
+            ],
+        }
+
+    def list_led_shards(self) -> list[int]:
+        return [shard_id for shard_id, shard in self._shards.items() if shard.group.leader]
+
+    def confirm_index(self, shard_id: int, callback: Callable[[int], None]) -> bool:
+        """Call back with an index that includes every commit before this call.
+
+        Return False if this replica does not lead the shard, or has too many such calls waiting.
+        """
+        shard = self._shards.get(shard_id)
+        if shard is None or (leader := shard.group.leader) is None:
+            return False
+        self._touched_shards[shard_id], self._deadline_s = shard, self._now
+        log = shard.log
+        return leader.confirm_index(leader.max_commit_index, lambda _: callback(log.client_index))
+
     def get_shard_info(self, now: float, shard_id: int) -> ShardInfo | None:
         """Return None unless this replica is a member of the shard."""
         shard = self._shards.get(shard_id)
@@ -222,6 +260,7 @@ class ReplicationService:
             shard.log.configuration.members,
             shard.log.client_index,
             shard.is_withholding,
+            shard.log.term,
         )
 
     def create_redirect(self, shard_id: int) -> Redirect:

@@ -2,6 +2,7 @@
 
 import math
 from contextlib import suppress
+from itertools import starmap
 from typing import Final
 
 import msgspec
@@ -38,11 +39,12 @@ class DeliveryTracker:
         if (until_s := math.floor(now) - 1) > self._until_s:
             self._until_s = until_s
             self._read_events()
-            self._is_complete = all(
-                self._received.get(tile, 0) >= version
-                for tile, version in self._acknowledged.items()
-            )
+            self._is_complete = all(starmap(self.has_received, self._acknowledged.items()))
         return self._is_complete
+
+    def has_received(self, tile: int, version: int) -> bool:
+        """As of the last `is_complete`."""
+        return self._received.get(tile, 0) >= version
 
     def _read_events(self) -> None:
         events, self._pending = self._pending, []

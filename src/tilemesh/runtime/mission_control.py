@@ -1,6 +1,7 @@
 """Follows a running mission through telemetry: faults, the end of the drain, and validity."""
 
 from collections.abc import Collection, Iterable
+from itertools import starmap
 from typing import Any, Final, Literal
 
 from tilemesh.protocol.mission import TABLET_ID
@@ -104,6 +105,7 @@ class MissionControl:
         if any(now < at_s <= timeout_s for at_s in self._fault_times_s):
             return False
         shards: dict[str, dict[int, Any]] = {}
+        node_statuses = []
         for node_id, name in enumerate(self._mission.names):
             if node_id in self.injector.lost_ids:
                 continue
@@ -112,17 +114,34 @@ class MissionControl:
                 return False
             if self.injector.is_down(node_id) or not record.status.get("is_drained", True):
                 return False
+            node_statuses.append(record.status)
             for shard, status in record.status.get("shards", {}).items():
                 shards.setdefault(shard, {})[node_id] = status
         replica_ids = set(range(1, self._mission.plan.replica_count + 1)) - self.injector.lost_ids
         if not all(_is_shard_converged(statuses, replica_ids) for statuses in shards.values()):
             return False
-        # Nodes that are out of contact all look idle. Only their histories show what is missing.
-        return TABLET_ID in self.injector.lost_ids or self._delivery.is_complete(now)
+        if not _are_logs_restored(node_statuses):
+            return False
+        # Nodes that are out of contact all look idle. Only their histories show what is missing,
+        # except for restored deltas, whose new versions no scout is told.
+        versions = (pair for s in node_statuses for pair in s.get("recovered_versions", ()))
+        return TABLET_ID in self.injector.lost_ids or (
+            self._delivery.is_complete(now) and all(starmap(self._delivery.has_received, versions))
+        )
 
 
 def _describe_missed_fault(record: FaultRecord) -> str:
     return f"faults[{record.index}] ({record.kind} at {record.at_s:g} s) hit no node"
+
+
+def _are_logs_restored(node_statuses: list[Any]) -> bool:
+    """Return whether every replica knows its shards' last epochs, and has offered its deltas.
+
+    A version of a later epoch is higher than all of the earlier one, but need not include them.
+    """
+    epochs = {pair for status in node_statuses for pair in status.get("log_epochs", {}).items()}
+    is_restoring = any(status.get("is_restoring") for status in node_statuses)
+    return len(epochs) == len({shard for shard, _ in epochs}) and not is_restoring
 
 
 def _is_shard_converged(statuses: dict[int, Any], surviving_ids: set[int]) -> bool:

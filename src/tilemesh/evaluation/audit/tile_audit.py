@@ -165,10 +165,16 @@ class TileAudit:
     def _check_copies(self, ack: AckEvent) -> Iterator[Violation]:
         holders = self._holders.get(ack.delta, set())
         submit = self._submits.get(ack.delta)
-        if not holders:
+        if not holders and ack.delta in self._superseded_ids:
+            yield 1, f"{_describe_delta(ack)} was acknowledged, but is only in a superseded log"
+        elif not holders:
             yield 1, f"{_describe_delta(ack)} was acknowledged, but is on no replica"
         elif len(holders) < 2 and self._list_lost_disks((submit or ack).t) <= holders:
             yield 1, f"{_describe_delta(ack)} was acknowledged, but is only on {min(holders)}"
+
+    @cached_property
+    def _superseded_ids(self) -> set[str]:
+        return {str(s.delta_id) for replay in self._superseded_replays for s in replay.applied}
 
     @cached_property
     def _holders(self) -> dict[str, set[str]]:

@@ -4,13 +4,17 @@ A log is superseded if it is archived, or if it ends before the shard's epoch. T
 which deltas the leader lacks, replays their tiles, and sends each with its base, in the tile's
 order. It stores no progress: it starts again after a restart, and in each new epoch, since another
 recovery may have dropped the restored deltas. Outcome records make a repetition harmless.
+
+A replay needs about 45 kB, so a replica restores one shard at a time. A shard queues for that once
+its leader has answered, and leaves the head of the queue if its leader stops answering.
 """
 
 import bisect
 import math
 from array import array
-from collections.abc import Generator
-from itertools import islice, takewhile
+from collections.abc import Generator, Iterable
+from contextlib import suppress
+from itertools import count, islice, takewhile
 from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
@@ -35,8 +39,15 @@ _MIN_TIMEOUT_S: Final = 4.0
 _MAX_TIMEOUT_S: Final = 20.0
 _COMMAND_BYTES: Final = 400
 
-_Job = Generator[RestoreRequest | None, None, None]
-"""Yields None after a step of computation, and resumes after a request once that is answered."""
+_MAX_ATTEMPT_COUNT: Final = 4
+"""Of one request, while another shard is queued."""
+_QUEUE_POLL_INTERVAL_S: Final = 1.0
+_POLLS_PER_NOTICE: Final = 20
+"""A queued shard repeats its pending tiles, or the leader would stop marking them as stale."""
+_QUEUED_JOB_BYTES: Final = 1500
+
+_Job = Generator[RestoreRequest | float, None, None]
+"""Yields a request, and resumes once that is answered; or the seconds after which to resume."""
 
 
 class Restorer:
@@ -54,34 +65,47 @@ class Restorer:
         self._uncommitted_ids: list[DeltaId] = []
         """Of `_batch`."""
         self._source_term = 0
-        self._pending_tiles: set[int] = set()
-        """All that the logs have, until the last one has been compared with the leader's."""
+        self._pending_mask = 0
+        """All tiles of the logs, until the last log has been compared with the leader's."""
         self.attempt_count = 0
         self.deadline_s = math.inf
+        self._leave_queue()
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the leader of the log's epoch has been offered every superseded delta."""
+        return self._job is None and self._job_key == (self._log.epoch, self._log.archive_count)
+
+    @property
+    def _is_active(self) -> bool:
+        return self._context.restoration_queue[:1] == [self._log.group]
 
     @property
     def nbytes(self) -> int:
-        if self._job is None:
-            return 0
-        table_bytes = self._job_bytes + 80 * len(self._pending_tiles)
-        return table_bytes + self._count_batch_bytes() + MAX_RESTORE_COUNT * _COMMAND_BYTES
+        if not self._is_active:
+            return _QUEUED_JOB_BYTES * (self._job is not None)
+        return self._job_bytes + self._count_batch_bytes() + MAX_RESTORE_COUNT * _COMMAND_BYTES
 
     def poll(self, now: float) -> RestoreRequest | None:
         """Do one step, and return a request if one is to be sent to the leader."""
         job_key = self._log.epoch, self._log.archive_count
         if job_key != self._job_key:
             self.deadline_s = now + _CATCH_UP_DELAY_S * (job_key[1] == self._job_key[1])
-            self._job_key, self._job, self._request = job_key, self._restore_logs(), None
+            self._job_key = job_key
+            self._restart_job()
         if self._job is None or now < self.deadline_s:
             return None
-        try:
-            self._request = self._request or next(self._job)
-        except StopIteration:
-            self._job, self.deadline_s = None, math.inf
-        if self._request:
+        is_blocking = self._is_active and len(self._context.restoration_queue) > 1
+        if is_blocking and self._request and self.attempt_count >= _MAX_ATTEMPT_COUNT:
+            self._restart_job()
+        step = self._request or next(self._job, math.inf)
+        if isinstance(step, RestoreRequest):
+            self._request = step
             self.attempt_count += 1
             timeout_s = min(_MIN_TIMEOUT_S * self.attempt_count, _MAX_TIMEOUT_S)
             self.deadline_s = now + timeout_s * self._context.mesh.get_retry_factor()
+        else:
+            self._job, self.deadline_s = self._job if step < math.inf else None, now + step
         return self._request
 
     def handle_reply(self, now: float, reply: RestoreReply) -> None:
@@ -89,19 +113,41 @@ class Restorer:
             self._request, self._reply_versions = None, reply.versions
             self.attempt_count, self.deadline_s = 0, now
 
+    def _restart_job(self) -> None:
+        self._job, self._request = self._restore_logs(), None
+        self._leave_queue()
+
+    def _leave_queue(self) -> None:
+        self._batch, self._uncommitted_ids, self._job_bytes = [], [], 0
+        with suppress(ValueError):
+            self._context.restoration_queue.remove(self._log.group)
+
     def _restore_logs(self) -> _Job:
-        log, self._batch, self._uncommitted_ids = self._log, [], []
-        is_superseded = get_term_epoch(log.end[0]) < log.epoch
-        database = self._context.database
-        keys = list_archives(database, log.group) + [log.group] * is_superseded
-        entries = (entry for key in keys for _, entry in read_intact_entries(database, key))
-        self._pending_tiles = {entry.command.tile for entry in entries if entry.command}
+        log = self._log
+        is_superseded = log.last_index > 0 and get_term_epoch(log.end[0]) < log.epoch
+        keys = list_archives(self._context.database, log.group) + [log.group] * is_superseded
+        if not keys:
+            return
+        entries = (e for key in keys for _, e in read_intact_entries(self._context.database, key))
+        self._set_pending_tiles(entry.command.tile for entry in entries if entry.command)
+        yield from self._await_queue()
         for key in keys:
             yield from self._restore_log(key, is_last=key == keys[-1])
             yield from self._send_batch()
-        if keys:
-            self._pending_tiles = set()
-            yield self._create_request((), ())
+        self._leave_queue()
+        self._pending_mask = 0
+        yield self._create_request((), ())
+
+    def _await_queue(self) -> _Job:
+        yield self._create_request((), ())
+        self._context.restoration_queue.append(self._log.group)
+        for poll_count in takewhile(lambda _: not self._is_active, count(1)):
+            is_due = poll_count % _POLLS_PER_NOTICE == 0
+            yield self._create_request((), ()) if is_due else _QUEUE_POLL_INTERVAL_S
+
+    def _set_pending_tiles(self, pending_tiles: Iterable[int]) -> None:
+        tiles = self._context.placement.get_tiles(self._log.group)
+        self._pending_mask = sum(1 << bisect.bisect_left(tiles, t) for t in set(pending_tiles))
 
     def _restore_log(self, key: int, *, is_last: bool) -> _Job:
         log, last_term = self._log, 0
@@ -124,7 +170,7 @@ class Restorer:
         for tile in sorted(incomplete_tiles):
             if is_last:
                 first_tile = self._batch[0].tile if self._batch else tile
-                self._pending_tiles = {other for other in incomplete_tiles if other >= first_tile}
+                self._set_pending_tiles(other for other in incomplete_tiles if other >= first_tile)
             replay = TileReplay(self._model, self._context.plan.max_base_age, epochs)
             for index in (i for i, other in enumerate(entry_tiles, 1) if other == tile):
                 entries = self._read_entries(key, index, 1)
@@ -139,7 +185,7 @@ class Restorer:
                 is_full = self._count_batch_bytes() >= RESTORE_BATCH_BYTES
                 if is_full or len(self._batch) == MAX_RESTORE_COUNT:
                     yield from self._send_batch()
-                yield None
+                yield 0.0
 
     def _read_entries(self, key: int, first_index: int, max_count: int) -> list[Entry[Submit]]:
         """The open log may gain entries of the current epoch, which its leader decides on."""
@@ -165,8 +211,7 @@ class Restorer:
         self, delta_ids: tuple[DeltaId, ...], commands: tuple[Restored, ...]
     ) -> RestoreRequest:
         log, request_id = self._log, self._context.random.getrandbits(32)
-        tiles = self._context.placement.get_tiles(log.group)
-        mask = sum(1 << bisect.bisect_left(tiles, tile) for tile in self._pending_tiles)
+        mask = self._pending_mask
         return RestoreRequest(
             log.group,
             request_id,

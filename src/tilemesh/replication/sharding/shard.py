@@ -110,6 +110,10 @@ class Shard:
         return self.group.leader is not None and self.group.leader.withheld_at < math.inf
 
     @property
+    def is_restoring(self) -> bool:
+        return not self._restorer.is_idle
+
+    @property
     def has_writers(self) -> bool:
         return self._writes is not None and bool(self._writes.grants)
 
