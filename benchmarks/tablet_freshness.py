@@ -13,8 +13,6 @@ from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.world.motion.drone import Capture, FlightRecord
 
-COMPLETE_RECALL = 0.98
-
 
 def find_arrival_time(directory, floor):
     """Return when a steered drone took the first frame on `floor`, or NaN."""
@@ -56,27 +54,17 @@ def report_warnings(tablet_map, directory):
             )
 
 
-def report_completeness(tablet_map, scores_path):
-    rows = []
+def report_progress(tablet_map, scores_path):
+    errors = []
     for sample in map(json.loads, scores_path.read_text().splitlines()):
         snapshot = tablet_map.archive.read_snapshot(sample["t"])
+        floors = [tablet_map.get_progress(snapshot, floor) for floor in tablet_map.floors]
         for score in sample["floors"]:
-            for floor in score["floors"]:
-                readiness = tablet_map.get_readiness(snapshot, tablet_map.floors[floor])
-                rows.append((floor, sample["t"], score["recall"], readiness))
-    delays_s = []
-    for floor in tablet_map.floors:
-        floor_rows = [row[1:] for row in rows if row[0] == floor.index]
-        if passed_times := [t for t, recall, _ in floor_rows if recall >= COMPLETE_RECALL]:
-            incomplete_s = max((t for t, _, r in floor_rows if not r.is_complete), default=0)
-            complete_s = min((t for t, _, _ in floor_rows if t > incomplete_s), default=math.inf)
-            delays_s.append(complete_s - passed_times[0])
-    lowest_recall = min((recall for *_, recall, r in rows if r.is_complete), default=math.nan)
-    errors = [r.explored_share - recall for *_, recall, r in rows]
+            errors += [floors[index].explored_share - score["recall"] for index in score["floors"]]
     print(
-        f"  complete at a recall of at least {lowest_recall:.3f}, and at most"
-        f" {max(delays_s, default=math.nan):g} s after {COMPLETE_RECALL} ({len(delays_s)} floors);"
-        f" explored share minus recall {min(errors):+.2f} to {max(errors):+.2f}"
+        f"  explored share minus recall {min(errors):+.2f} to {max(errors):+.2f};"
+        f" final shares {[round(floor.explored_share, 2) for floor in floors]};"
+        f" unseen spaces {[len(floor.unseen_spaces) for floor in floors]}"
     )
 
 
@@ -87,7 +75,7 @@ def main():
         print(run_directory)
         tablet_map = TabletMap(find_tablet_directory(run_directory))
         report_warnings(tablet_map, RunDirectory(run_directory))
-        report_completeness(tablet_map, run_directory / "scores.jsonl")
+        report_progress(tablet_map, run_directory / "scores.jsonl")
 
 
 if __name__ == "__main__":

@@ -5,9 +5,10 @@ import math
 import numpy as np
 
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
+from tilemesh.viewer.floor_areas import find_interior
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.readiness import assess_readiness
+from tilemesh.viewer.progress import measure_progress
 from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
 from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
 from tilemesh.viewer.volume import Volume
@@ -75,6 +76,9 @@ class BoxMap:
     def compute_plan(self, floor):
         return compute_floor_plan(self.volume, FLOORS[floor])
 
+    def measure_progress(self, floor):
+        return measure_progress(self.volume, FLOORS[floor])
+
     def get_space(self, floor, x, y):
         return Space(self.compute_plan(floor).spaces[int(4 * x), int(4 * y)])
 
@@ -89,7 +93,7 @@ class BoxMap:
 
     def list_reachable_floors(self):
         interiors = {
-            floor: assess_readiness(self.volume, self.compute_plan(floor.index), ENTRANCE).is_inside
+            floor: find_interior(self.volume, self.compute_plan(floor.index), ENTRANCE).is_inside
             for floor in FLOORS
         }
         return RoutePlanner(self.volume, PERSON).list_reachable_floors(ENTRANCE, interiors)

@@ -34,6 +34,8 @@ RELEASED_RUNS = [
     # Explored and textured, with sensor errors and shared channels.
     ReleasedRun("run-second-release.tar.xz", 40, 298, 65),
     ReleasedRun("run-third-release.tar.xz", 45, 229, 85),
+    # With a collapse, and markers that were edited and deleted.
+    ReleasedRun("run-fourth-release.tar.xz", 65, 238, 65),
 ]
 
 

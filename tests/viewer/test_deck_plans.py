@@ -20,9 +20,10 @@ from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
 from tilemesh.viewer.changes import ChangeLog
 from tilemesh.viewer.decks import find_decks
 from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.floor_areas import find_interior, measure_areas
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.readiness import assess_readiness, combine_readiness
+from tilemesh.viewer.progress import measure_progress
 
 RECORD_LABELS = """() => {
   const { fillText } = CanvasRenderingContext2D.prototype;
@@ -107,8 +108,7 @@ def test_deck_keeps_its_plan_after_a_collapse(standing_m, height_m):
     assert [plan.floor.level_m for plan in plans] == pytest.approx([0, height_m], abs=0.25)
     assert [plan.spaces[40, 24] for plan in plans] == [Space.FREE, Space.HOLE]
     assert plans[1].spaces[40, 1] == (Space.FREE if standing_m else Space.HOLE)
-    parts = [assess_readiness(building.volume, plan, ENTRANCE) for plan in plans]
-    assert combine_readiness(parts).is_complete
+    assert measure_progress(building.volume, HALL).is_complete
 
 
 def test_deck_keeps_its_plan_when_debris_covers_most_of_what_stands():
@@ -137,8 +137,8 @@ def test_ground_on_the_plan_of_a_half_level_is_counted_once():
         building.add_box((4.5 + step / 2, 0, 0), (5 + step / 2, 2, 0.35 + 0.2 * step))
     plans = compute_plans(building, HALL)
     assert [plan.spaces[8, 30] for plan in plans] == [Space.FREE, Space.SLOPE]
-    parts = [assess_readiness(building.volume, plan, ENTRANCE) for plan in plans]
-    assert combine_readiness(parts).areas.walkable_m2 == pytest.approx(12 * 12 + 4 * 12, rel=0.06)
+    interiors = [find_interior(building.volume, plan, ENTRANCE) for plan in plans]
+    assert measure_areas(*interiors).walkable_m2 == pytest.approx(12 * 12 + 4 * 12, rel=0.06)
 
 
 @pytest.fixture(scope="module")
@@ -404,20 +404,7 @@ def test_glb_of_a_floor_keeps_its_stairs_and_mezzanine_but_no_ceiling(mezzanine_
     assert not (np.abs(mesh.face_normals[z > 5.6, 2]) > 0.5).any()
 
 
-@pytest.mark.parametrize("has_higher_wing", [False, True])
-def test_roof_that_is_no_listed_floor_does_not_prevent_complete(has_higher_wing):
-    building = BoxMap()
-    building.volume.cells[:, :, 7:], building.volume.crossings[:, :, 7:] = CELL_FREE, 0
-    if has_higher_wing:
-        building.add_box((0, 0, 3), (2, 12, 6))
-    building.erase_box((7, 0, 3), (12, 12, 6))
-    parts = [assess_readiness(building.volume, p, ENTRANCE) for p in compute_plans(building, HALL)]
-    assert [part.is_complete for part in parts] == [True, False]
-    assert combine_readiness(parts).is_complete
-
-
 def test_floor_is_not_complete_before_its_mezzanine():
     building = BoxMap(openings=[(0, 0, 4, 12)])
     building.erase_box((8, 0, 3), (12, 12, 6))
-    parts = [assess_readiness(building.volume, p, ENTRANCE) for p in compute_plans(building, HALL)]
-    assert (parts[0].is_complete, combine_readiness(parts).is_complete) == (True, False)
+    assert not measure_progress(building.volume, HALL).is_complete

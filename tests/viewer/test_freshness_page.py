@@ -72,7 +72,7 @@ def test_floor_that_is_cut_off_from_launch_is_flagged_with_its_drones(swarm, tab
     )
 
 
-def test_openings_are_marked_until_the_floor_is_complete(swarm, tablet):
+def test_openings_are_marked_and_unseen_spaces_are_listed(swarm, tablet):
     advance_mission(swarm, tablet, 35)
     panel, button = tablet.page.locator("#tool-panel"), tablet.page.locator("#floor-0")
     expect(panel).to_contain_text("Floor 0: incomplete")
@@ -80,8 +80,12 @@ def test_openings_are_marked_until_the_floor_is_complete(swarm, tablet):
     early_pixel_count = wait_until(lambda: count_opening_pixels(tablet))
     assert advance_mission(swarm, tablet, 56)["cut_off_floors"] == []
     advance_mission(swarm, tablet, 108)
-    expect(button).to_have_text("0CompleteHas route")
-    expect(panel).to_contain_text("Floor 0: complete")
+    progress = tablet.page.request.get(f"{swarm.endpoint.url}api/progress").json()[0]
+    assert progress["explored_share"] > 0.9
+    expect(button).to_have_text(f"0{int(100 * progress['explored_share'])}%Has route")
+    spaces = panel.locator(".card", has_text="Each may be a void").get_by_role("button")
+    expect(spaces).to_have_count(len(progress["unseen_spaces"]))
+    assert progress["unseen_spaces"]
     wait_until(lambda: count_opening_pixels(tablet) < early_pixel_count / 2)
     assert "safe" not in tablet.page.inner_text("body").lower()
 

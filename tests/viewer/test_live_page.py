@@ -258,7 +258,7 @@ def test_partition_is_announced_and_clears(swarm, tablet):
     advance_page(swarm, tablet, 108)
     notices, panel = tablet.page.locator("#notices"), tablet.page.locator("#tool-panel")
     expect(notices).to_be_empty()
-    expect(tablet.page.locator("#floor-1")).to_contain_text("Complete")
+    expect(tablet.page.locator("#floor-1")).to_contain_text("Has route")
     advance_page(swarm, tablet, 165)
     expect(notices).to_contain_text("Cut off: floor")
     expect(tablet.page.locator("#floor-1")).to_contain_text("CUT OFF")

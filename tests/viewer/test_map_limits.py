@@ -2,10 +2,9 @@
 
 import pytest
 
-from testbed.viewer.box_maps import ENTRANCE, PERSON, BoxMap
+from testbed.viewer.box_maps import PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import Space
-from tilemesh.viewer.readiness import assess_readiness
 
 
 def expect_failure(reason):
@@ -18,13 +17,6 @@ def test_route_over_an_unseen_tread_is_refused_or_flagged():
     building.volume.crossings[24, 28:44] = 0
     route = building.find_route(PERSON, 1, 10, 2)
     assert route.reason or route.ledge
-
-
-def test_floor_is_not_complete_with_an_unmapped_wing_behind_a_narrow_door():
-    building = BoxMap()
-    building.add_wall(6, door_y=8.2, door_width_m=0.6)
-    building.erase_box((6.5, 0, 0), (12, 12, 6))
-    assert not assess_readiness(building.volume, building.compute_plan(0), ENTRANCE).is_complete
 
 
 @expect_failure("two unseen pixels amid a mapped deck look like an overhung hole")
@@ -49,26 +41,3 @@ def test_no_route_crosses_a_span_of_rail_that_no_ray_has_hit():
         building.add_post(6.1, y, 1.15)
     building.volume.cells[12, 10:14, 2], building.volume.crossings[24, 20:28, 2] = CELL_FREE, 0
     assert building.find_route(PERSON, 0, 10, 6).reason == "no_connection"
-
-
-def test_floor_is_not_complete_with_a_sealed_flat_inside_its_outer_walls():
-    building = BoxMap()
-    building.add_box((5.5, 0, 3), (12, 12, 6))
-    building.erase_box((6, 0.5, 3), (11.5, 11.5, 6))
-    assert not assess_readiness(building.volume, building.compute_plan(1), ENTRANCE).is_complete
-
-
-@expect_failure("a wing that is sealed on every storey looks like the outdoors")
-def test_floor_is_not_complete_with_a_wing_that_is_sealed_on_every_storey():
-    building = BoxMap()
-    building.add_box((6, 0, 0), (6.5, 12, 6))
-    building.erase_box((6.5, 0, 0), (12, 12, 6))
-    assert not assess_readiness(building.volume, building.compute_plan(0), ENTRANCE).is_complete
-
-
-@expect_failure("the earth beside a cellar looks like a sealed wing")
-def test_cellar_under_half_of_a_building_is_complete():
-    building = BoxMap()
-    building.add_wall(6)
-    building.erase_box((6.5, 0, 0), (12, 12, 3))
-    assert assess_readiness(building.volume, building.compute_plan(0), (1, 1, 4)).is_complete

@@ -41,7 +41,7 @@ def test_page_works_through_the_url_with_a_token(browser, run_directory):
         page = browser.new_page()
         assert page.goto(url).status == 401
         page.goto(endpoint.url)
-        page.wait_for_selector("#floor-0:has-text('Complete')", timeout=TIMEOUT_S * 1000)
+        page.wait_for_selector("#floor-0:has-text('Has route')", timeout=TIMEOUT_S * 1000)
         assert page.url == url
     finally:
         viewer.stop()

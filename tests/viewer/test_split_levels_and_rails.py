@@ -8,12 +8,11 @@ import trimesh
 
 from testbed.viewer.box_maps import DRONE, ENTRANCE, BoxMap
 from testbed.viewer.halls import fly_boxes, list_hall_boxes
-from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.floor_areas import find_interior, measure_areas
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.readiness import assess_readiness
 from tilemesh.viewer.routing import DEFAULT_PERSON, RoutePlanner
 from tilemesh.viewer.tablet_map import TabletMap
 
@@ -81,7 +80,7 @@ def compute_hall_plan(top_m):
 
 @pytest.mark.parametrize("top_m", [6, 1.3])
 def test_walkable_area_is_independent_of_a_split_level(top_m):
-    assert assess_readiness(*compute_hall_plan(top_m), ENTRANCE).areas.walkable_m2 > 100
+    assert measure_areas(find_interior(*compute_hall_plan(top_m), ENTRANCE)).walkable_m2 > 100
 
 
 @pytest.mark.parametrize("top_m", [6, 1.3])
@@ -169,16 +168,3 @@ def test_solid_stairs_have_a_route(is_tread_mapped):
     if not is_tread_mapped:
         building.volume.crossings[33, 32:40, 1:7] = 0
     assert building.find_route(DEFAULT_PERSON, 1, 11, 3).reason is None
-
-
-@pytest.mark.parametrize(
-    "width_m",
-    [0, pytest.param(0.5, marks=mark_known_bug("a narrow window counts as a door to a wing"))],
-)
-def test_upper_floor_with_a_narrow_window_is_complete(width_m):
-    building = BoxMap(origin_z=-0.25)
-    for y0, y1, top_m in ((0, 8, 6), (8 + width_m, 12, 6), (0, 12, 3.7)):
-        building.add_box((6, y0, 0), (6.5, y1, top_m))
-    building.erase_box((6.5, 0, -0.25), (12, 12, 8.75))
-    building.volume.cells[13:17, 15:18, 7:10] = CELL_FREE
-    assert assess_readiness(building.volume, building.compute_plan(1), ENTRANCE).is_complete

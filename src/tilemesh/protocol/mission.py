@@ -63,6 +63,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Where the tablet stands and the drones launch."""
     drone_count: int
     replica_count: int
+    search_maximum: Vector | None = None
+    """The far corner of the box to search, which `grid` covers with whole tiles."""
     site_offset: Vector = (0.0, 0.0, 0.0)
     """Added to a position, it gives the coordinates of a georeferenced site."""
     site_rotation: Vector = (0.0, 0.0, 0.0)

@@ -43,7 +43,7 @@ _RUN_ENTRIES: Final = (
     "trajectories",
 )
 
-_PLAN_FORMAT_VERSION: Final = 4
+_PLAN_FORMAT_VERSION: Final = 5
 
 _T = TypeVar("_T")
 
@@ -192,7 +192,7 @@ class RunDirectory:
 
 def _upgrade_plan(path: Path) -> dict[str, Any]:
     document = read_json(path, dict[str, Any])
-    if document.get("format_version") == 3:
+    if document.get("format_version") in (3, 4):
         return document
     document |= {"has_floor_shards": False}
     if document.get("format_version") == 2:

@@ -26,6 +26,7 @@ from tilemesh.viewer.api import (
     downloads,
     navigation,
     pictures,
+    progress,
     recovery,
     status,
     tiles,
@@ -51,7 +52,7 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         redoc_url=None,
     )
     app.state.tablet_map, app.state.clock = tablet_map, clock
-    for module in (status, tiles, navigation, pictures, annotations, recovery, downloads):
+    for module in (status, progress, tiles, navigation, pictures, annotations, recovery, downloads):
         app.include_router(module.router, prefix="/api")
     app.mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True))
     app.add_middleware(BatchingMiddleware)

@@ -25,7 +25,7 @@ from tilemesh.viewer.tile_geometry import (
     OBSTACLE,
     PIXELS_PER_CELL,
 )
-from tilemesh.viewer.voids import mark_covered_voids
+from tilemesh.viewer.unseen_spaces import mark_covered_columns
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
     MIN_LOW_BARRIER_M,
@@ -146,7 +146,7 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     floors = level + elevation / cell_m
     edge_headroom = (_measure_edge_ceilings(raw_cells, cells, crossings, floors) - floors) * cell_m
     _limit_headroom(spaces, elevation, headroom, edge_headroom)
-    is_covered = mark_covered_voids(volume, floor)
+    is_covered = mark_covered_columns(volume, floor)
     is_covered = is_covered.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
     spaces[is_covered & (spaces == Space.BLOCKED)] = Space.UNKNOWN
     is_walkable = np.isin(spaces, WALKABLE_SPACES)

@@ -44,7 +44,7 @@ def list_record_warnings(snapshot: Snapshot) -> list[str]:
 
 def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
     """Return the most severe warning first."""
-    trust, readiness = tablet_map.get_trust(snapshot), tablet_map.get_readiness(snapshot, floor)
+    trust, progress = tablet_map.get_trust(snapshot), tablet_map.get_progress(snapshot, floor)
     changes = [c for c in tablet_map.list_changes(snapshot) if c.floor == floor.index]
     warnings = list_record_warnings(snapshot)
     if failure := snapshot.storage_failure:
@@ -91,10 +91,14 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     states = [trust.states[tile] for tile in tiles]
     if stale_count := states.count(Freshness.STALE) + states.count(Freshness.UNAVAILABLE):
         warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")
-    if not readiness.is_complete:
-        warnings.append(f"Incomplete: about {int(100 * readiness.explored_share)}% explored.")
-    if readiness.openings:
-        warnings.append(f"Unexplored openings: {len(readiness.openings)}.")
+    if not progress.is_complete:
+        spaces = progress.unseen_spaces
+        warnings.append(
+            f"Incomplete: {int(100 * progress.explored_share)}% of the search box is explored. "
+            f"Unseen spaces: {len(spaces)}, the largest of {spaces[0].volume_m3:,.1f} m³."
+        )
+    if progress.openings:
+        warnings.append(f"Unexplored openings: {len(progress.openings)}.")
     if floor.index not in tablet_map.list_reachable_floors(snapshot):
         warnings.append("No route for a person is known from the entrance to this floor.")
     return warnings

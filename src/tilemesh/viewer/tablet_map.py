@@ -17,6 +17,7 @@ from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.atlas import load_atlas_kernels
 from tilemesh.viewer.changes import Change, ChangeLog
 from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M, find_decks
+from tilemesh.viewer.floor_areas import Interior, find_interior
 from tilemesh.viewer.floor_plan import (
     WALKABLE_SPACES,
     FloorPlan,
@@ -26,7 +27,7 @@ from tilemesh.viewer.floor_plan import (
 )
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
-from tilemesh.viewer.readiness import Readiness, assess_readiness, combine_readiness
+from tilemesh.viewer.progress import Progress, measure_progress
 from tilemesh.viewer.routing import (
     DEFAULT_PERSON,
     BodySize,
@@ -63,7 +64,8 @@ class TabletMap:
         self._volume_lock = threading.Lock()
         self._plans: dict[tuple[int, int], tuple[list[int], FloorPlan]] = {}
         self._decks: dict[int, tuple[FloorPlan, object, list[Floor]]] = {}
-        self._readiness: dict[tuple[int, int], tuple[FloorPlan, Readiness]] = {}
+        self._progress: dict[int, tuple[FloorPlan, Progress]] = {}
+        self._interiors: dict[tuple[int, int], Interior] = {}
         self._trust: tuple[Snapshot, Trust] | None = None
         self._planners: dict[tuple[BodySize, tuple[int, ...]], RoutePlanner] = {}
         self._planner_lock = threading.Lock()
@@ -170,20 +172,26 @@ class TabletMap:
         hole_count = np.count_nonzero(plan.spaces[x0:x1, y0:y1] == Space.HOLE)
         return bool(hole_count * plan.pixel_m**2 >= change.area_m2 / 2)
 
-    def get_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:
-        """Include the decks of `floor`."""
-        decks = [floor, *self.list_decks(snapshot, floor)]
-        return combine_readiness([self.get_plan_readiness(snapshot, deck) for deck in decks])
-
-    def get_plan_readiness(self, snapshot: Snapshot, floor: Floor) -> Readiness:
-        key = floor.index, floor.deck
-        plan, cached = self.get_floor_plan(snapshot, floor), self._readiness.get(key)
+    def get_progress(self, snapshot: Snapshot, floor: Floor) -> Progress:
+        """Return the progress of the whole floor, also if `floor` is one of its decks."""
+        floor = self.floors[floor.index]
+        plan, cached = self.get_floor_plan(snapshot, floor), self._progress.get(floor.index)
         if cached is None or cached[0] is not plan:
             with self._volume_lock:
                 self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
-                cached = plan, assess_readiness(self._volume, plan, self.layout.entrance)
-            self._readiness[key] = cached
+                cached = plan, measure_progress(self._volume, floor, self.layout.search_maximum)
+            self._progress[floor.index] = cached
         return cached[1]
+
+    def get_interior(self, snapshot: Snapshot, floor: Floor) -> Interior:
+        key = floor.index, floor.deck
+        plan, interior = self.get_floor_plan(snapshot, floor), self._interiors.get(key)
+        if interior is None or interior.plan is not plan:
+            with self._volume_lock:
+                self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
+                interior = find_interior(self._volume, plan, self.layout.entrance)
+            self._interiors[key] = interior
+        return interior
 
     def find_route(
         self,
@@ -209,7 +217,7 @@ class TabletMap:
         if sequences != cached_sequences:
             planner = self._get_planner(snapshot, DEFAULT_PERSON)
             interiors = {
-                floor: self.get_readiness(snapshot, floor).is_inside for floor in self.floors
+                floor: self.get_interior(snapshot, floor).is_inside for floor in self.floors
             }
             floors = planner.list_reachable_floors(self.layout.entrance, interiors)
             self._reachable_floors = sequences, floors

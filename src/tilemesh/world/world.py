@@ -130,6 +130,7 @@ class World:
             merge_rule=scenario.merge.rule,
             base=scenario.merge.base,
             placement=scenario.replication.placement,
+            search_maximum=self.building.bounds[1],
             site_offset=self.building.site_offset,
             site_rotation=self.building.site_rotation,
             duration_s=scenario.duration_s,

@@ -69,6 +69,7 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
         plan.site_offset,
         plan.navigation.mode == "explore",
         plan.site_rotation,
+        search_maximum=plan.search_maximum,
     )
 
 

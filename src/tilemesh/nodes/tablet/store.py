@@ -63,6 +63,8 @@ class MapLayout(msgspec.Struct, frozen=True):
     """The drones steer themselves, so a priority region draws scouts."""
     site_rotation: Vector = (0.0, 0.0, 0.0)
     """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
+    search_maximum: Vector | None = None
+    """The far corner of the box to search. None stands for the end of the grid."""
 
 
 class StoredView(NamedTuple):

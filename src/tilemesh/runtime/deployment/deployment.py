@@ -146,6 +146,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         node_hosts=plan.node_hosts,
         model_hash=plan.model_hash,
         has_floor_shards=plan.has_floor_shards,
+        search_maximum=plan.search_maximum,
     )
     if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(

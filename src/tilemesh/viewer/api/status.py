@@ -140,35 +140,6 @@ class Status(ApiModel):
     """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
 
 
-class UnexploredOpening(ApiModel):
-    """A boundary at which explored space continues into unexplored space."""
-
-    position: Vector
-    outline: list[Vector]
-    """Unordered points along the boundary."""
-
-
-class FloorProgress(ApiModel):
-    mapped_area_m2: float
-    """Area that is not unknown. Like the next two, it omits what lies outside the building."""
-    walkable_area_m2: float
-    hole_area_m2: float
-    total_area_m2: float
-    """Area of the tile grid, which may extend past the building."""
-    explored_share: float
-    """An estimate from 0 to 1. Sealed space and the ground outside the walls do not count."""
-    unexplored_area_m2: float
-    is_complete: bool
-    """The floor is explored. This says nothing about its strength."""
-    openings: list[UnexploredOpening]
-    has_person_route: bool
-    """A route for a person of the default size leads from the entrance to this floor."""
-    tiles: list[int]
-    """The tiles of this floor's plan. `has_person_route` also depends on those of the others."""
-    versions: list[int]
-    """The version of each of `tiles`."""
-
-
 @dataclass(frozen=True, kw_only=True)
 class VersionedChange(Change):
     """An area that differs from the earlier map, with the `versions` of the `tiles` around it."""
@@ -277,35 +248,3 @@ def list_changes(
             VersionedChange(**vars(change), level_m=deck.level_m, tiles=tiles, versions=versions)
         )
     return changes
-
-
-@router.get("/progress")
-def get_progress(
-    tablet_map: MapDependency, snapshot: TileSnapshotDependency
-) -> list[FloorProgress]:
-    """How much of each floor is mapped and explored, and whether a person's route reaches it."""
-    reachable_floors = tablet_map.list_reachable_floors(snapshot)
-    progress = []
-    for floor in tablet_map.floors:
-        plan = tablet_map.get_floor_plan(snapshot, floor)
-        readiness = tablet_map.get_readiness(snapshot, floor)
-        tiles = list(list_source_tiles(tablet_map.grid, floor))
-        progress.append(
-            FloorProgress(
-                mapped_area_m2=readiness.areas.mapped_m2,
-                walkable_area_m2=readiness.areas.walkable_m2,
-                hole_area_m2=readiness.areas.hole_m2,
-                total_area_m2=plan.spaces.size * plan.pixel_m**2,
-                explored_share=readiness.explored_share,
-                unexplored_area_m2=readiness.unexplored_area_m2,
-                is_complete=readiness.is_complete,
-                openings=[
-                    UnexploredOpening.model_validate(opening, from_attributes=True)
-                    for opening in readiness.openings
-                ],
-                has_person_route=floor.index in reachable_floors,
-                tiles=tiles,
-                versions=list(map(snapshot.get_version, tiles)),
-            )
-        )
-    return progress

@@ -30,6 +30,7 @@ from tilemesh.viewer.exports.printed_page import (
 from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER, draw_spaces, list_space_handles
 from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols, list_symbol_handles
 from tilemesh.viewer.exports.printed_text import use_fonts, wrap_paragraph
+from tilemesh.viewer.floor_areas import measure_areas
 from tilemesh.viewer.floor_plan import FloorPlan, Space
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
@@ -102,7 +103,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
 
 def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[str]:
     layout = content.map.layout
-    area_m2 = content.map.get_plan_readiness(content.snapshot, floor).areas.mapped_m2
+    area_m2 = measure_areas(content.map.get_interior(content.snapshot, floor)).mapped_m2
     uncertainty_m = compute_floor_uncertainty(layout.grid, content.snapshot, floor)
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
@@ -220,8 +221,17 @@ def _list_stale_tiles(content: ExportContent, floor: Floor) -> list[int]:
 
 
 def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
-    openings = content.map.get_plan_readiness(content.snapshot, floor).openings
-    symbols = [Symbol(opening.position[:2], "Unexplored opening") for opening in openings]
+    progress, base = (
+        content.map.get_progress(content.snapshot, floor),
+        content.map.floors[floor.index],
+    )
+    points = [(opening.position, "Unexplored opening") for opening in progress.openings]
+    points += [(s.position, "Unseen space") for s in progress.unseen_spaces if not s.openings]
+    symbols = [
+        Symbol(position[:2], kind)
+        for position, kind in points
+        if content.map.select_plan(content.snapshot, base, position[2]).floor.deck == floor.deck
+    ]
     layout = content.map.layout
     if find_floor_index(layout, layout.entrance[2]) == floor.index and not floor.deck:
         symbols.append(Symbol(layout.entrance[:2], "Entrance", "Entrance"))
@@ -229,7 +239,6 @@ def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
         kind = marker.kind.capitalize()
         label = f"{kind} {marker.id}"
         if marker.floor == floor.index:
-            base = content.map.floors[floor.index]
             deck = content.map.select_plan(content.snapshot, base, marker.position[2]).floor.deck
             height_m = content.map.measure_height(content.snapshot, floor, marker.position)[0]
             if deck != floor.deck:

@@ -24,6 +24,7 @@ _STYLES: Final = {
     "Note": ("D", "#083f96", 10),
     "Entrance": ("s", "#00632b", 17),
     "Unexplored opening": ("*", "#000000", 12),
+    "Unseen space": ("X", "#000000", 9),
 }
 """Shape, colour and size in points."""
 _LABEL_HEIGHT_PT: Final = 12

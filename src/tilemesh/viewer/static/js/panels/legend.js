@@ -10,7 +10,7 @@ import {
   createHatch,
   getSpace,
 } from "../views/palette.js";
-import { drawDrone, drawOpening, drawRelay } from "../views/symbols.js";
+import { drawDrone, drawOpening, drawRelay, drawUnseenSpace } from "../views/symbols.js";
 
 const SWATCH_PX = 22;
 
@@ -50,10 +50,11 @@ function listAreas() {
 export function startLegend() {
   const center = [SWATCH_PX / 2, SWATCH_PX / 2];
   const opening = createEntry("Unexplored opening", (context) => drawOpening(context, center));
+  const space = createEntry("Unseen space", (context) => drawUnseenSpace(context, center));
   watchState(["view"], () => {
     getElement("legend").replaceChildren(
       ...listAreas().map(createAreaEntry),
-      ...(state.view === "scene" ? [] : [opening]),
+      ...(state.view === "scene" ? [] : [opening, space]),
       createEntry("Drone", (context) => drawDrone(context, center, true)),
       createEntry("Relay", (context) => drawRelay(context, center, true)),
       createEntry("Silent drone", (context) => drawDrone(context, center, false)),

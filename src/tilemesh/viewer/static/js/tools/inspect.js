@@ -16,6 +16,7 @@ import { findDeckSide, findMarkerSide, isOnPlan, readPixel } from "../plan_data.
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
+import { createUnseenSpaceCard } from "../panels/unseen_spaces.js";
 import { showPoint } from "../views/stage.js";
 import { MARKER_KINDS } from "../views/symbols.js";
 
@@ -130,8 +131,9 @@ function createFloorCard() {
   const countTiles = (value) =>
     tiles.filter((tile) => state.status.tile_states[tile] === value).length;
   const definitions = createDefinitionList({
-    Explored: formatShare(progress.explored_share),
+    "Search box explored": formatShare(progress.explored_share),
     Unexplored: formatArea(progress.unexplored_area_m2),
+    "Unseen spaces": progress.unseen_spaces.length,
     "Unexplored openings": progress.openings.length,
     "Person's route": progress.has_person_route ? "Found" : "None known",
     Mapped: formatArea(progress.mapped_area_m2),
@@ -168,7 +170,7 @@ export function createInspectTool() {
       point,
       ...(selection ? [...createMarkerCards(selection), createPointCard(selection)] : []),
     );
-    updateChildren(summary, createFloorCard());
+    updateChildren(summary, createFloorCard(), createUnseenSpaceCard());
   });
   return {
     label: "Inspect",

@@ -21,7 +21,14 @@ import {
   getSpace,
   parseColor,
 } from "./palette.js";
-import { OPENING_COLOR, TEXT_COLOR, drawLine, drawOpening, drawText } from "./symbols.js";
+import {
+  OPENING_COLOR,
+  TEXT_COLOR,
+  drawLine,
+  drawOpening,
+  drawText,
+  drawUnseenSpace,
+} from "./symbols.js";
 
 const MARGIN_PX = 12;
 /** Keeps the plan clear of the zoom buttons, on a canvas of at least WIDE_CANVAS_PX. */
@@ -216,6 +223,10 @@ export class PlanView {
         context.fillRect(x - sidePx / 2, y - sidePx / 2, sidePx, sidePx);
       }
       drawOpening(context, this.projectPoint(position));
+    }
+    for (const { position, has_opening } of state.progress?.[state.floor].unseen_spaces ?? []) {
+      if (has_opening || findDeckSide({ floor: state.floor, position })) continue;
+      drawUnseenSpace(context, this.projectPoint(position));
     }
   }
 

@@ -55,6 +55,13 @@ export function drawOpening(context, [x, y]) {
   drawText(context, [x, y + 1], "?", 13);
 }
 
+export function drawUnseenSpace(context, [x, y]) {
+  context.beginPath();
+  context.rect(x - 8, y - 8, 16, 16);
+  paintPath(context, "#fff", OPENING_COLOR, 3);
+  drawText(context, [x, y + 1], "?", 13);
+}
+
 export function drawLine(context, points, color, width, dash = []) {
   context.beginPath();
   for (const point of points) context.lineTo(...point);
