@@ -12,6 +12,7 @@ from testbed.faults.fault_model import BoundedInjector, FieldInjector
 from testbed.faults.online_checks import OnlineChecker
 from testbed.faults.shard_recovery import Operator
 from testbed.replication.copies import stall_applies
+from testbed.replication.fakes import zero_redo_log
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.messages import Outcome, Status, Submit
 from tilemesh.replication.raft.messages import Append
@@ -124,7 +125,7 @@ class DisturbedSimulator(Simulator):
                 disk.database.execute(statement, (damaged, row_id))
                 self.counts["damaged_records"] += 1
                 if damage.log_index is not None:  # Only peers can then repair the entry.
-                    disk.database.execute("DELETE FROM log_parity")
+                    zero_redo_log(disk)
             disk.sync()
             if damage.restarts_node:
                 self.injector.crash_node(damage.node_id, self.now + 1)

@@ -117,11 +117,11 @@ class Cluster:
         replica.service, replica.timer_s = None, math.inf
         replica.disk.drop_unsynced()
 
-    def replace_disk(self, node_id, image=None):
+    def replace_disk(self, node_id, image=None, redo_image=b""):
         """Crash the replica, and give it an empty disk or an earlier image."""
         self.crash_replica(node_id)
         self.record_disk_loss(node_id)
-        self.nodes[node_id].disk = FakeDisk(image)
+        self.nodes[node_id].disk = FakeDisk(image, redo_image)
 
     def record_disk_loss(self, node_id):
         statuses = {n: self.get_status(n) for n, r in self.replicas.items() if r.service}

@@ -4,9 +4,9 @@ from unittest import mock
 
 from testbed.replication.clients import Writer
 from testbed.replication.cluster import start_cluster
-from testbed.replication.fakes import FakeDisk, FakeState
+from testbed.replication.fakes import FakeDisk, FakeState, zero_redo_log
 from tilemesh.replication.storage import store
-from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.disk import SqliteDisk, get_redo_path
 
 PAGE_BYTES = 4096
 
@@ -15,8 +15,9 @@ class FileDisk(SqliteDisk):
     drop_unsynced = FakeDisk.drop_unsynced
 
 
-def restart_from_file(cluster, node_id, path, image, flash_bytes=None):
+def restart_from_file(cluster, node_id, path, image, flash_bytes=None, redo_image=b""):
     path.write_bytes(image)
+    get_redo_path(path).write_bytes(redo_image)
     cluster.replace_disk(node_id)
     cluster.replicas[node_id].disk = FileDisk(path, flash_bytes, use_fsync=False)
     cluster.start_all()
@@ -44,7 +45,9 @@ def restart_with_damaged_page(cluster, node_id, path, name, used_share):
     disk = cluster.replicas[node_id].disk
     image = bytearray(disk.create_image())
     image[find_page_offset(disk.database, name)] = 0
-    restart_from_file(cluster, node_id, path, image, int(len(image) / used_share))
+    redo_image = disk.create_redo_image()
+    flash_bytes = int((len(image) + len(redo_image)) / used_share)
+    restart_from_file(cluster, node_id, path, image, flash_bytes, redo_image)
 
 
 TABLE_DAMAGES = {
@@ -60,7 +63,7 @@ class SmallFileDisk(FileDisk):
 
 def damage_table(disk, table, damage="changed"):
     if table == "log":  # Otherwise the replica rebuilds the entry by itself.
-        disk.database.execute("DELETE FROM log_parity")
+        zero_redo_log(disk)
     disk.database.execute(TABLE_DAMAGES[damage].format(table))
     disk.sync()
 

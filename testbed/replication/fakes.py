@@ -15,6 +15,7 @@ from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.storage.durable_tables import RedoConnection
 
 MODEL_HASH = 7
 ROUTE_LIFETIME_S = 13
@@ -46,17 +47,41 @@ def flip_bit(path, offset, bit):
     path.write_bytes(image)
 
 
+class FakeFile:
+    def __init__(self, data=b""):
+        self.data = bytearray(data)
+
+    def measure_size(self):
+        return len(self.data)
+
+    def read(self, offset, size):
+        return bytes(self.data[offset : offset + size])
+
+    def write(self, offset, data):
+        self.data += bytes(max(0, offset - len(self.data)))
+        self.data[offset : offset + len(data)] = data
+
+    def truncate(self, size):
+        del self.data[size:]
+
+    def sync(self):
+        pass
+
+
 class FakeDisk:
+    flash_bytes = None
     quarantined_bytes = 0
     recovery_request = b""
 
-    def __init__(self, image=None):
-        self.database = sqlite3.connect(":memory:")
+    def __init__(self, image=None, redo_image=b""):
+        self.quarantine()
         if image is not None:
             source = sqlite3.connect(":memory:")
             source.deserialize(image)
+            self.database.rollback()
             source.backup(self.database)
-        self.database.execute("BEGIN")
+            self.database.execute("BEGIN")
+        self.redo_file = FakeFile(redo_image)
         self.syncs_until_power_loss = math.inf
         self.is_failing = False
         self.on_sync = lambda: None
@@ -66,6 +91,7 @@ class FakeDisk:
             raise sqlite3.OperationalError("disk I/O error")
         self.syncs_until_power_loss -= 1
         if self.syncs_until_power_loss < 0:
+            self._tear_redo_write()
             raise PowerLossError
         self.database.commit()
         self.database.execute("BEGIN")
@@ -75,9 +101,24 @@ class FakeDisk:
         request, self.recovery_request = self.recovery_request, b""
         return request
 
+    def _tear_redo_write(self):
+        """Of the transaction's frames, the redo log keeps none, a prefix, a suffix or all."""
+        writer, self.database.redo_writer = self.database.redo_writer, None
+        if writer and writer.sync():
+            data, start = self.redo_file.data, writer.committed_position.offset
+            choose = random.Random(bytes(data[start:]))
+            offset = choose.randrange(start, len(data))
+            first, last = choose.choice(
+                [(start, len(data)), (offset, len(data)), (start, offset), (0, 0)]
+            )
+            data[first:last] = bytes(last - first)
+
     def quarantine(self):
-        self.database = sqlite3.connect(":memory:")
+        self.database = sqlite3.connect(":memory:", factory=RedoConnection)
         self.database.execute("BEGIN")
+
+    def quarantine_redo_file(self):
+        self.redo_file.truncate(0)
 
     def drop_unsynced(self):
         self.syncs_until_power_loss = math.inf
@@ -88,9 +129,17 @@ class FakeDisk:
         (page_count,) = self.database.execute("PRAGMA page_count").fetchone()
         return self.database.serialize() if page_count else None
 
+    def create_redo_image(self):
+        return self.redo_file.read(0, self.redo_file.measure_size())
+
     def limit_size(self, extra_page_count):
         (page_count,) = self.database.execute("PRAGMA page_count").fetchone()
         self.database.execute(f"PRAGMA max_page_count = {page_count + extra_page_count}")
+
+
+def zero_redo_log(disk):
+    """The replica can then not restore a lost record by itself."""
+    disk.redo_file.write(0, bytes(disk.redo_file.measure_size()))
 
 
 class FakePlatform:

@@ -1,12 +1,13 @@
 """Recovers a lone log with damaged entries."""
 
+from testbed.replication.fakes import zero_redo_log
 from tilemesh.replication.storage import store
 
 
 def damage_entries(replica, *indices, statement="UPDATE log SET record = x'00' || record"):
-    """The parity is lost too, so that the replica cannot rebuild the entries by itself."""
+    """The redo log is lost too, so that the replica cannot rebuild the entries by itself."""
     for index in indices:
-        replica.disk.database.execute("DELETE FROM log_parity")
+        zero_redo_log(replica.disk)
         replica.disk.database.execute(f"{statement} WHERE shard = 0 AND log_index = ?", (index,))
     replica.disk.sync()
 

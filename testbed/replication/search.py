@@ -17,7 +17,7 @@ from unittest import mock
 from testbed.replication.clients import Client, Writer, create_submit
 from testbed.replication.cluster import Cluster
 from testbed.replication.copies import stall_applies
-from testbed.replication.fakes import create_plan
+from testbed.replication.fakes import create_plan, zero_redo_log
 from testbed.replication.healing import survives_two_losses
 from testbed.replication.stall_proof import needs_recovery
 from tilemesh.evaluation.parallel import map_in_workers
@@ -57,6 +57,8 @@ class FaultSearch:
         self.cluster.draw_load = lambda: choose.choice([0.0, 0.9])
         self.shards = range(len(self.cluster.placement.members))
         self.images = {n: [r.disk.create_image()] for n, r in self.cluster.nodes.items()}
+        self.redo_images = {n: r.disk.create_redo_image() for n, r in self.cluster.nodes.items()}
+        """Of the last of `images`."""
         self.unrecovered = {}
         """Replicas with an old or empty disk that have not recovered: (fault, earliest end)."""
         if TABLET_ID not in self.cluster.nodes and self.cluster.placement.list_shards(TABLET_ID):
@@ -199,6 +201,7 @@ class FaultSearch:
         for node_id, replica in cluster.nodes.items():
             if replica.service and (node_id == TABLET_ID or replica.service._is_open):
                 self.images[node_id].append(replica.disk.create_image())
+                self.redo_images[node_id] = replica.disk.create_redo_image()
         for shard in self.shards:
             members = (info.members for info in cluster.list_infos(shard).values())
             self.memberships |= {
@@ -316,21 +319,21 @@ class FaultSearch:
                 f"UPDATE {table} SET record = ? WHERE rowid = ?", (bytes(damaged), row_id)
             )
             if table == "log" and row_id % 2:  # Only peers can then repair the entry.
-                disk.database.execute("DELETE FROM log_parity")
+                zero_redo_log(disk)
             disk.database.commit()
             disk.database.execute("BEGIN")
         return self._restart_later(node_id)
 
     def _corrupt_pages(self, node_id):
-        """Damage random bytes of the file. Its first 100 are the header, which the driver reads."""
+        """Damage random bytes of both files. The first 100 are a header, which the driver reads."""
         image = self.images[node_id][-1]
         if image is None or not self._lose_disk(node_id, "rollback"):
             return False
-        damaged = bytearray(image)
-        used_offsets = [offset for offset in range(100, len(image)) if image[offset]]
+        damaged = bytearray(image + self.redo_images[node_id])
+        used_offsets = [offset for offset in range(100, len(damaged)) if damaged[offset]]
         for offset in self.random.sample(used_offsets, self.random.choice([1, 20])):
             damaged[offset] ^= 1 << self.random.randrange(8)
-        self.cluster.replace_disk(node_id, bytes(damaged))
+        self.cluster.replace_disk(node_id, bytes(damaged[: len(image)]), damaged[len(image) :])
         return self._restart_later(node_id)
 
     def _is_calm(self):

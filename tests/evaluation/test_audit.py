@@ -207,7 +207,7 @@ def test_corrupt_disk(run_copy):
     assert_violation(run_copy, 2, "the disk of replica-003 cannot be read")
 
 
-@pytest.mark.parametrize("version", [0, 2, 7])
+@pytest.mark.parametrize("version", [0, 2, 6])
 def test_damaged_header_is_named_and_the_other_disks_are_checked(run_copy, version):
     with open_disk(run_copy, REPLICAS[2]) as database:
         database.execute(f"PRAGMA user_version = {version}")

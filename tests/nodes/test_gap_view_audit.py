@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from testbed.nodes.recoveries import SWARM, approve_stalls, find_busiest_shard, list_holders
+from testbed.replication.fakes import zero_redo_log
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.protocol.messages import RestoredView
 from tilemesh.protocol.mission import TABLET_ID
@@ -24,7 +25,7 @@ def test_view_of_a_replicas_stored_state_is_not_reported_as_invented(start_swarm
         "UPDATE log SET record = x'00' WHERE shard = ? AND log_index BETWEEN ? AND ?",
         (shard, last_index - 4, last_index - 1),
     )
-    disk.database.execute("DELETE FROM log_parity")
+    zero_redo_log(disk)
     disk.sync()
     swarm.restart_node(survivor)
     swarm.simulator.start_node(TABLET_ID)

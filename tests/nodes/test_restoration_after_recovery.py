@@ -11,6 +11,7 @@ from testbed.nodes.recoveries import (
     recover_without,
     require_precondition,
 )
+from testbed.replication.fakes import zero_redo_log
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.replica.node import estimate_min_memory_bytes
@@ -146,7 +147,7 @@ def test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet(s
     disk.database.execute(
         "UPDATE log SET record = x'00' WHERE shard = ? AND log_index = 3", (shard,)
     )
-    disk.database.execute("DELETE FROM log_parity")
+    zero_redo_log(disk)
     disk.sync()
     swarm.restart_node(survivor)
     swarm.restart_node(TABLET_ID, wipes_disk=True)

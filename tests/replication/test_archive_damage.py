@@ -5,6 +5,7 @@ import pytest
 from testbed.replication.clients import Client
 from testbed.replication.cluster import start_cluster
 from testbed.replication.damage import DAMAGES, damage_entry
+from testbed.replication.fakes import zero_redo_log
 from testbed.replication.recoveries import heal_partition
 from tilemesh.replication.storage import archives, scrubber, store
 
@@ -46,16 +47,16 @@ def test_log_with_a_corrupt_entry_is_archived_whole(index, damage):
     assert heal_partition(cluster) == 8
 
 
-def test_log_with_a_corrupt_entry_and_no_parity_keeps_its_later_deltas():
+def test_log_with_a_corrupt_entry_and_no_redo_log_keeps_its_later_deltas():
     cluster, holder = supersede_log()
-    (disk := cluster.replicas[holder].disk).database.execute("DELETE FROM log_parity")
+    zero_redo_log(disk := cluster.replicas[holder].disk)
     damage_entry(disk, 5)
     assert heal_partition(cluster) == 8  # Seven deltas, and a view of the stored tile.
 
 
-def test_log_with_a_gap_is_archived_with_the_entries_that_parity_rebuilds():
+def test_log_with_a_gap_is_archived_with_the_entries_that_the_redo_log_restores():
     cluster, holder = supersede_log()
-    (disk := cluster.replicas[holder].disk).database.execute("DELETE FROM log_parity")
+    zero_redo_log(disk := cluster.replicas[holder].disk)
     damage_entry(disk, 8)
     cluster.crash_replica(holder)
     cluster.start_all().run_for(5)

@@ -138,14 +138,14 @@ def test_files_of_an_unknown_format_are_all_kept_and_use_flash(cluster, client, 
     client.write_versions(3)
     follower = cluster.list_followers()[0]
     disk = SmallFileDisk(tmp_path / "node.sqlite")
-    for version in (0, 7, 0):
+    for version in (0, 6, 0):
         cluster.crash_replica(follower)
         cluster.replicas[follower].disk = disk
         disk.database.execute(f"PRAGMA user_version = {version}")
         disk.sync()
         cluster.start_all()
         assert_all_replicas_are_intact(cluster, 3)
-    for name, version in (("node.sqlite.damaged", 7), ("node.sqlite.damaged.1", 0)):
+    for name, version in (("node.sqlite.damaged", 6), ("node.sqlite.damaged.1", 0)):
         with closing(sqlite3.connect(tmp_path / name)) as database:
             assert database.execute("PRAGMA user_version").fetchone() == (version,)
             assert len(list(store.read_log(database, 0))) == 3
@@ -179,16 +179,6 @@ def test_replay_refuses_an_earlier_format_version(tmp_path):
 def test_readers_accept_an_empty_database():
     database = FakeDisk().database
     assert (store.list_shards(database), list(store.read_tiles(database))) == ([], [])
-
-
-@pytest.mark.parametrize("page_bytes", [1024, 4096, 8192])
-def test_database_in_wal_mode_is_erased_at_any_page_size(tmp_path, page_bytes):
-    with closing(sqlite3.connect(tmp_path / "node.sqlite")) as database:
-        database.executescript(f"PRAGMA page_size = {page_bytes}; PRAGMA journal_mode = WAL")
-        store.create_tables(database)
-        store.erase_database(database)
-        assert not store.is_initialized(database)
-        store.check_database(database)
 
 
 @pytest.mark.parametrize("term", [0, 1], ids=["unused", "used"])

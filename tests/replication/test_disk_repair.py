@@ -16,6 +16,7 @@ from testbed.replication.damage import (
     write_long_log,
 )
 from testbed.replication.fakes import flip_bit
+from tilemesh.replication.storage import store
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.node_files import claim_node_files
 from tilemesh.runtime.run_directory import RunDirectory
@@ -60,21 +61,29 @@ def test_damaged_owner_page_is_detected_in_flight(tmp_path):
         ("sqlite_autoindex_log_1", 0.8),
         ("shards", 0.75),
         ("sqlite_autoindex_shards_1", 0.6),
-        ("log_parity", 0.7),
+        ("checkpoint", 0.7),
+        ("tiles", 0.75),
+        ("tiles", 0.85),
     ],
 )
-def test_quarantined_file_is_deleted_only_once_others_hold_its_log(tmp_path, name, used_share):
+def test_lone_replica_keeps_its_log_on_a_well_filled_flash(tmp_path, name, used_share):
     cluster, follower = write_long_log()
+    expected = list(store.read_log(cluster.replicas[follower].disk.database, 0))
     cluster.isolate_replica(follower)
     restart_with_damaged_page(cluster, follower, tmp_path / "node.sqlite", name, used_share)
     cluster.run_for(60)
     cluster.crash_replica(follower)
     cluster.start_all().run_for(60)
-    assert (tmp_path / "node.sqlite.damaged").exists()
+    disk = cluster.replicas[follower].disk
+    assert (len(expected) > 200, list(store.read_log(disk.database, 0))) == (True, expected)
+    assert (disk.quarantined_bytes, cluster.get_status(follower).get("omitted_redo_logs")) == (
+        0,
+        None,
+    )
     cluster.cut_links.clear()
     cluster.run_for(120)
     assert cluster.is_healthy()
-    assert count_deltas(cluster.replicas[follower].disk.database) > 200
+    assert count_deltas(disk.database) > 200
 
 
 def test_quarantined_file_stays_on_a_flash_with_room(tmp_path):
@@ -87,17 +96,26 @@ def test_quarantined_file_stays_on_a_flash_with_room(tmp_path):
 
 def test_replica_with_three_quarters_of_its_flash_used_reopens_after_a_damaged_page(tmp_path):
     cluster, follower = write_long_log()
-    disk = cluster.replicas[follower].disk
-    image = bytearray(disk.create_image())
-    image[find_page_offset(disk.database, "sqlite_autoindex_tiles_1")] = 0
-    restart_from_file(cluster, follower, tmp_path / "node.sqlite", image, len(image) * 4 // 3)
+    path = tmp_path / "node.sqlite"
+    restart_with_damaged_page(cluster, follower, path, "sqlite_autoindex_tiles_1", 0.75)
     cluster.run_for(120)
     assert cluster.is_healthy()
 
 
+def test_database_without_flash_for_a_redo_log_starts_without_one(tmp_path):
+    cluster, follower = write_long_log()
+    image = cluster.replicas[follower].disk.create_image()
+    restart_from_file(cluster, follower, tmp_path / "node.sqlite", image, len(image) * 4 // 3)
+    cluster.run_for(120)
+    assert cluster.is_healthy()
+    assert cluster.get_status(follower)["omitted_redo_logs"] == 1
+    assert cluster.replicas[follower].disk.measure_size() <= len(image) * 4 // 3
+
+
 def test_replica_with_half_of_its_flash_used_is_refilled_after_a_wipe(tmp_path):
     cluster, follower = write_long_log()
-    flash_bytes = 2 * len(cluster.replicas[follower].disk.create_image())
+    disk = cluster.replicas[follower].disk
+    flash_bytes = 2 * len(disk.create_image() + disk.create_redo_image())
     cluster.crash_replica(follower)
     cluster.run_for(60)
     restart_from_file(cluster, follower, tmp_path / "node.sqlite", b"", flash_bytes)
@@ -121,21 +139,16 @@ def test_plan_is_read_after_the_telemetry_directory_was_emptied(tmp_path):
         raise AssertionError(str(error)) from error
 
 
-UNKNOWN_SHARDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the file's shards are unknown"
-)
-
-
-@pytest.mark.parametrize(
-    "names",
-    [("shards", "log"), pytest.param(("shards", "log", "log_parity"), marks=UNKNOWN_SHARDS)],
-)
+@pytest.mark.parametrize("names", [("shards", "log"), ("shards", "log", "checkpoint")])
 def test_quarantined_file_with_several_damaged_tables_is_deleted(tmp_path, names):
     cluster, follower = write_long_log()
-    disk = cluster.replicas[follower].disk
-    image = bytearray(disk.create_image())
+    disk, path = cluster.replicas[follower].disk, tmp_path / "node.sqlite"
+    image, redo_image = bytearray(disk.create_image()), disk.create_redo_image()
     for name in names:
         image[find_page_offset(disk.database, name)] = 0
-    restart_from_file(cluster, follower, tmp_path / "node.sqlite", image, int(len(image) / 0.75))
+    restart_from_file(
+        cluster, follower, path, image, int(len(image + redo_image) / 0.75), redo_image
+    )
     cluster.run_for(120)
     assert not (tmp_path / "node.sqlite.damaged").exists()
+    assert count_deltas(cluster.replicas[follower].disk.database) > 200

@@ -216,7 +216,7 @@ def _describe_loss(
 ) -> str:
     from tilemesh.replication.sharding.placement import plan_shards
     from tilemesh.replication.storage.archives import list_archives
-    from tilemesh.replication.storage.store import LOG, convert_entry
+    from tilemesh.replication.storage.store import read_entries
 
     missing = {record["delta"]: record["tile"] for record in acknowledgements}
     with directory.open_databases(disk_names) as databases:
@@ -224,7 +224,7 @@ def _describe_loss(
             with suppress(sqlite3.Error, UnicodeDecodeError):
                 for key in (shard, *list_archives(database, shard)):
                     with suppress(sqlite3.Error):
-                        for entry in map(convert_entry, LOG.scan_repaired(database, key)):
+                        for _, entry in read_entries(database, key):
                             if entry.command and entry.command.payload:  # A withdrawal is no copy.
                                 missing.pop(str(entry.command.delta_id), None)
     scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))

@@ -7,7 +7,7 @@ as `now`, in mission seconds. Clocks may be skewed; no promise depends on them.
 import math
 import random
 import sqlite3
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, Final, NamedTuple, Protocol
@@ -61,6 +61,24 @@ class FlightState(NamedTuple):
     """Whether an autopilot steers, so that the node's flight commands have no effect."""
 
 
+class File(Protocol):
+    """A file that shares a disk's flash, and is empty while it is missing.
+
+    Every method raises `sqlite3.Error` if it fails.
+    """
+
+    def measure_size(self) -> int: ...
+
+    def read(self, offset: int, size: int) -> bytes: ...
+
+    def write(self, offset: int, data: bytes) -> None:
+        """A crash may keep any part of the writes since the last `sync`."""
+
+    def truncate(self, size: int) -> None: ...
+
+    def sync(self) -> None: ...
+
+
 class Disk(Protocol):
     """A node's SQLite database. Statements join one open transaction until `sync`."""
 
@@ -74,6 +92,14 @@ class Disk(Protocol):
     def pop_recovery_request(self) -> bytes:
         """Take what `tilemesh recover` has left beside the database; empty if there is nothing."""
 
+    @property
+    def flash_bytes(self) -> int | None:
+        """The limit of all files together, if there is one."""
+
+    @property
+    def redo_file(self) -> File:
+        """A replica's redo log."""
+
     def sync(self) -> None:
         """Commit and fsync. A crash discards all writes since the last `sync`.
 
@@ -83,15 +109,14 @@ class Disk(Protocol):
     def quarantine(self) -> None:
         """Keep the synced database under another name, and make `database` a new, empty one."""
 
+    def quarantine_redo_file(self) -> None:
+        """Keep the content of `redo_file` under another name."""
+
     @property
     def quarantined_bytes(self) -> int:
-        """The flash that quarantined databases use."""
+        """The flash that quarantined files use."""
 
-    def copy_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
-        """Return a copy in memory of the last quarantined database, with `first_page` if any."""
-
-    def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
-        """Delete each quarantined database that can be read and for which `is_redundant` holds."""
+    def delete_quarantined(self) -> None: ...
 
 
 class Platform(Protocol):

@@ -14,6 +14,8 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.raft.peers import Peers
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.durable_tables import get_redo_writer
 from tilemesh.replication.wire import encode_message
 
 _BUSY_LOAD: Final = 0.4
@@ -65,17 +67,15 @@ class ReplicaContext:
         """Omit the root pages, which an empty database has too."""
         (root_count,) = self.database.execute("SELECT 1 + count(*) FROM sqlite_schema").fetchone()
         used_bytes = (self._read_pragma("page_count") - root_count) * self._read_pragma("page_size")
+        if writer := get_redo_writer(self.database):
+            used_bytes += writer.committed_position.offset
         self.flash_bytes_per_log_byte = used_bytes / max(1, log_bytes)
 
     def _read_pragma(self, name: str) -> int:
         return int(self.database.execute(f"PRAGMA {name}").fetchone()[0])
 
     def measure_free_bytes(self) -> int:
-        max_count, used_count, free_count, page_bytes = (
-            self._read_pragma(name)
-            for name in ("max_page_count", "page_count", "freelist_count", "page_size")
-        )
-        return int(min((max_count - used_count + free_count) * page_bytes, _MAX_FREE_BYTES))
+        return min(store.measure_free_bytes(self.database), _MAX_FREE_BYTES)
 
     def is_radio_busy(self) -> bool:
         """While this holds, a `poll` does one apply or one grant: about one frame's air time.
@@ -104,10 +104,9 @@ class ReplicaContext:
 
     def flush(self, now: float) -> None:
         """Sync, then send. If the sync raises `sqlite3.Error`, nothing is sent."""
-        change_count = self.database.total_changes
-        if change_count != self._synced_change_count:
+        if self.database.total_changes != self._synced_change_count:
             self.sync_disk()
-            self._synced_change_count = change_count
+            self._synced_change_count = self.database.total_changes
         outbox, self._outbox = self._outbox, []
         for outgoing in outbox:
             self._transmit(now, outgoing)

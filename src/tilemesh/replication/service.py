@@ -7,7 +7,7 @@ repairs its records, and recovers from its peers.
 
 import math
 import sqlite3
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
@@ -36,17 +36,10 @@ from tilemesh.replication.raft.messages import (
 )
 from tilemesh.replication.sharding.gap_repair import LogRepairedError
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
-from tilemesh.replication.sharding.quarantine import copy_salvageable, is_redundant
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
 from tilemesh.replication.storage import archives, store
-from tilemesh.replication.storage.failures import (
-    DATABASE_ERRORS,
-    Failure,
-    copy_to_memory,
-    diagnose_failure,
-    drop_page_cache,
-)
-from tilemesh.replication.storage.owner import create_owner, may_salvage, read_owner
+from tilemesh.replication.storage.disk_opener import DiskOpener
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.scrubber import Scrubber
 from tilemesh.replication.storage.tiles import TileStore
 from tilemesh.replication.validation import is_valid_peer_message
@@ -65,13 +58,14 @@ _REOPEN_DELAY_S: Final = 1.0
 _MIN_FREE_BYTES: Final = 32_768
 _WRITE_RETRY_DELAY_S: Final = 10.0
 """A replica that cannot write ignores entries meanwhile, and so can help others recover."""
-_FIXED_BYTES: Final = 112_640 + 80_000
-"""SQLite's heap with a 32 kB page cache; then statements, the compressor and a state in use."""
+_FIXED_BYTES: Final = 112_640 + 80_000 + 8192
+"""SQLite's heap with a 32 kB page cache; statements, the compressor and a state in use; and the
+buffers with which the redo log is written and scrubbed.
+"""
+_OPEN_STEP_BYTES: Final = 1_000_000
+"""Read or written in one call while the disk is opened."""
+_OPEN_OPERATIONS_PER_BYTE: Final = 4
 _COUNTERS: Final = ("applied", "refused", "duplicates_suppressed", "elections", "replacements")
-
-
-class _FlashReclaimedError(Exception):
-    """Restarts the service, since a leader asks only a new incarnation for its free flash."""
 
 
 class ShardInfo(NamedTuple):
@@ -110,15 +104,11 @@ class ReplicationService:
         self._write_failure_s = -math.inf
         self._shard_bytes = 0
         self._is_open = False
-        self._damaged_copy: sqlite3.Connection | None = None
-        """A quarantined database, until its intact records are synced to the new one."""
-        self._salvages_log = True
-        """False once the log has not fitted beside the quarantined file, which then keeps it."""
-        self._quarantine_check_s = now
+        self._open_steps: Iterator[int] | None = None
         self._diverged_shard: int | None = None
         self._now = now
         try:
-            self._open_disk(now)
+            self._open_disk()
         except DATABASE_ERRORS as error:
             self._handle_disk_error(now, error)
 
@@ -152,8 +142,11 @@ class ReplicationService:
             return
         try:
             if not self._is_open:
-                self._context.restart_transaction()
-                self._open_disk(now)
+                if self._open_steps is None:
+                    self._context.restart_transaction()
+                self._open_disk()
+                if not self._is_open:
+                    return
             if now >= self._tick_s:
                 self._run_timers(now)
             self._advance_shards(now)
@@ -161,7 +154,7 @@ class ReplicationService:
             self._context.release_snapshot()
             shard_bytes = sum(shard.nbytes for shard in self._shards.values())
             self._shard_bytes = shard_bytes + self._context.peers.nbytes
-        except (*DATABASE_ERRORS, _FlashReclaimedError) as error:
+        except DATABASE_ERRORS as error:
             self._handle_disk_error(now, error)
 
     def get_deadline(self) -> float:
@@ -389,70 +382,37 @@ class ReplicationService:
             shard.run_timers(now)
         self._scrubber.verify_next_records(now, (shard.log for shard in shards))
         self._touched_shards.update(self._shards)
-        if now >= self._quarantine_check_s:
-            self._quarantine_check_s = now + _WRITE_RETRY_DELAY_S
-            if self._reclaim_flash():
-                raise _FlashReclaimedError
         self._context.measure_flash_ratio(sum(s.log.estimate_bytes_after(0) for s in shards))
         self._context.led_count = max(1, sum(shard.group.leader is not None for shard in shards))
         is_busy = any(shard.has_writers or shard.group.is_leader_overdue for shard in shards)
         self._tick_s = now + (_BUSY_TICK_S if is_busy else _IDLE_TICK_S)
 
-    def _open_disk(self, now: float) -> None:
+    def _open_disk(self) -> None:
+        """Do the next part of the work, so that a long log does not block the node."""
+        self._open_steps, byte_count = self._open_steps or self._run_open_steps(), 0
+        for size_bytes in self._open_steps:
+            byte_count += size_bytes
+            if byte_count >= _OPEN_STEP_BYTES:
+                break
+        else:
+            self._is_open, self._diverged_shard, self._open_steps = True, None, None
+        self._context.charge_operations(_OPEN_OPERATIONS_PER_BYTE * byte_count)
+
+    def _run_open_steps(self) -> Iterator[int]:
         """A shard of the initial placement that the disk lacks starts with lost state."""
         context = self._context
-        self._replace_damaged_database()
+        opener = DiskOpener(
+            self._platform.disk, context.node_id, context.plan, context.nonce, context.counters
+        )
+        yield from opener.run_steps()
         database = context.database
-        if not store.is_initialized(database):
-            store.create_tables(database)
         if self._diverged_shard is not None:
             archives.archive_log(database, self._diverged_shard)
-        store.upgrade_disk(self._platform.disk, context.node_id, context.plan)
         shard_ids = {*context.placement.list_shards(context.node_id), *store.list_shards(database)}
         for shard_id in sorted(shard_ids | archives.list_logged_shards(database)):
             if 0 <= shard_id < len(context.placement.members):
-                self._open_shard(now, shard_id)
+                self._open_shard(self._now, shard_id)
         context.sync_disk()
-        self._is_open, self._diverged_shard, self._damaged_copy = True, None, None
-
-    def _replace_damaged_database(self) -> None:
-        """Quarantine the database if its damage is proven, and keep its intact records."""
-        context, disk = self._context, self._platform.disk
-        database, owner = context.database, create_owner(context.plan, context.node_id)
-        try:
-            drop_page_cache(database)
-            store.check_database(database)
-        except DATABASE_ERRORS as error:
-            if diagnose_failure(error, database, store.check_database) is not Failure.DAMAGE:
-                raise
-            with suppress(*DATABASE_ERRORS):
-                copy = copy_to_memory(database)
-                if may_salvage(copy, owner) and store.is_initialized(copy):
-                    self._damaged_copy, self._salvages_log = copy, True
-            disk.quarantine()
-            context.counters["quarantines"] += 1
-        # A salvage commits the owner too.
-        is_unused = not store.list_shards(disk.database) and read_owner(disk.database) is None
-        if is_unused and disk.quarantined_bytes and not self._damaged_copy:
-            self._damaged_copy, self._salvages_log = copy_salvageable(disk, owner), True
-        if self._damaged_copy:
-            store.salvage_records(
-                self._damaged_copy, context.database, copies_log=self._salvages_log
-            )
-
-    def _is_flash_blocked(self) -> bool:
-        """Return whether the free flash is less than what quarantined databases use."""
-        quarantined_bytes = self._platform.disk.quarantined_bytes
-        return quarantined_bytes > 0 and self._context.measure_free_bytes() < quarantined_bytes
-
-    def _reclaim_flash(self) -> bool:
-        """Return whether a quarantined database was deleted."""
-        disk = self._platform.disk
-        previous_bytes = disk.quarantined_bytes
-        if self._is_flash_blocked():
-            groups = {shard_id: shard.group for shard_id, shard in self._shards.items()}
-            disk.delete_quarantined(lambda damaged: is_redundant(damaged, groups))
-        return disk.quarantined_bytes < previous_bytes
 
     def _open_shard(self, now: float, shard_id: int) -> Shard:
         self._shards[shard_id] = Shard(self._context, shard_id, self._tiles, self._model, now)
@@ -469,12 +429,7 @@ class ReplicationService:
     def _handle_disk_error(self, now: float, error: Exception) -> None:
         context = self._context
         context.counters["disk_errors"] += 1
-        if getattr(error, "sqlite_errorcode", None) == sqlite3.SQLITE_FULL:
-            with suppress(sqlite3.Error):
-                self._salvages_log = not self._is_flash_blocked()
-                if self._is_open:
-                    self._reclaim_flash()
-        self._is_open = False
+        self._is_open, self._open_steps = False, None
         self._hand_over_shards(now)
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
         self._tiles = TileStore(context.plan, self._platform, self._model)

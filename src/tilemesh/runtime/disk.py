@@ -1,26 +1,31 @@
-"""A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`."""
+"""A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`.
 
+A replica also has a redo log beside it, which shares the flash.
+"""
+
+import errno
 import logging
 import os
-import shutil
 import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from itertools import count
 from pathlib import Path
-from tempfile import TemporaryDirectory
 from typing import Final
 
+from tilemesh.replication.storage.durable_tables import RedoConnection
 from tilemesh.replication.storage.failures import (
     DATABASE_ERRORS,
     Failure,
     check_writable,
-    copy_to_memory,
-    diagnose_failure,
+    create_error,
+    diagnose_failure_in_place,
     read_schema,
 )
-from tilemesh.replication.storage.pages import PAGE_BYTES
 
+PAGE_BYTES: Final = 4096
+_WRITE_VERSION_OFFSET: Final = 18
+"""In the database's header. SQLite opens a file read-only if this byte exceeds 2."""
 _MAX_CHECKPOINT_PAGES: Final = 1000
 _logger = logging.getLogger(__name__)
 
@@ -38,12 +43,14 @@ class SqliteDisk:
         A file that SQLite cannot open for writing because of its content is quarantined. After
         any other failure, each use of `database` tries again.
         """
-        self._path, self._flash_bytes, self._use_fsync = path, flash_bytes, use_fsync
+        self._path, self.flash_bytes, self._use_fsync = path, flash_bytes, use_fsync
         self._check_file = check_file
         self._request_path = get_recovery_request_path(path)
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
-        self._quarantined_path: Path | None = None
+        self.redo_file = FlashFile(get_redo_path(path), use_fsync, self._resize_redo_file)
+        self._shared_page_count: int | None = None
+        """The limit of the database and the redo log together."""
         self._inodes: dict[str, int] = {}
         try:
             self._database = self._open_database()
@@ -67,55 +74,46 @@ class SqliteDisk:
     def quarantine(self) -> None:
         self.close()
         self._database = None
-        self._quarantined_path = quarantine_database(self._path, self._use_fsync)
+        quarantine_database(self._path, self._use_fsync)
+
+    def quarantine_redo_file(self) -> None:
+        quarantine_database(get_redo_path(self._path), self._use_fsync)
+        self._limit_size(self.database)
 
     @property
     def quarantined_bytes(self) -> int:
         return self._quarantined_bytes
 
-    def copy_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
-        paths = self._list_quarantined_databases()
-        last_path = max(paths, key=lambda path: (len(path.name), path.name), default=None)
-        if (path := self._quarantined_path or last_path) is None:
-            return None
-        with suppress(OSError, *DATABASE_ERRORS), TemporaryDirectory() as directory:
-            copy_path = Path(directory) / path.name
-            copy_path.write_bytes(first_page + path.read_bytes()[len(first_page) :])
-            with suppress(FileNotFoundError):
-                shutil.copyfile(f"{path}-wal", f"{copy_path}-wal")
-            with closing(sqlite3.connect(copy_path)) as database:
-                return copy_to_memory(database)
-        return None
-
-    def delete_quarantined(self, is_redundant: Callable[[sqlite3.Connection], bool]) -> None:
-        for path in self._list_quarantined_databases():
-            with suppress(OSError, *DATABASE_ERRORS):
-                with closing(connect_read_only(path.absolute())) as damaged:
-                    if not is_redundant(damaged):
-                        continue
-                for suffix in ("", "-wal", "-shm"):
-                    Path(f"{path}{suffix}").unlink(missing_ok=True)
-                _logger.warning("%s is deleted for its flash. Other replicas hold its logs.", path)
-                self._limit_size(self.database)
+    def delete_quarantined(self) -> None:
+        with _convert_os_error():
+            for path in self._list_quarantined():
+                path.unlink()
+                _logger.warning("%s is deleted for its flash. The redo log replaces it.", path)
+        self._limit_size(self.database)
 
     def _list_quarantined(self) -> list[Path]:
-        return list(self._path.parent.glob(f"{self._path.name}.damaged*"))
-
-    def _list_quarantined_databases(self) -> list[Path]:
-        return [p for p in self._list_quarantined() if not p.name.endswith(("-wal", "-shm"))]
+        return list(self._path.parent.glob(f"{self._path.name}*.damaged*"))
 
     def _open_database(self) -> sqlite3.Connection:
         self._check_file()
-        database = sqlite3.connect(self._path)
+        database = sqlite3.connect(self._path, timeout=0, factory=RedoConnection)
         try:
             self._configure_database(database)
         except DATABASE_ERRORS as error:
             with closing(database):
-                if diagnose_failure(error, database, read_schema) is not Failure.DAMAGE:
-                    raise
+                failure = diagnose_failure_in_place(error, database, read_schema)
+            if failure is not Failure.DAMAGE and not (
+                failure is Failure.PERMISSION and self._has_read_only_header()
+            ):
+                raise
             self.quarantine()
             return self._open_database()
         return database
+
+    def _has_read_only_header(self) -> bool:
+        """Call it only while the database is closed, since closing a file releases its locks."""
+        with _convert_os_error(), self._path.open("rb") as file:
+            return file.read(_WRITE_VERSION_OFFSET + 1)[_WRITE_VERSION_OFFSET:] > b"\2"
 
     def _configure_database(self, database: sqlite3.Connection) -> None:
         execute = database.execute
@@ -130,14 +128,31 @@ class SqliteDisk:
     def _limit_size(self, database: sqlite3.Connection) -> None:
         self._quarantined_bytes = sum(path.stat().st_size for path in self._list_quarantined())
         execute = database.execute
-        if self._flash_bytes is not None:
+        if self.flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
-            page_count = (self._flash_bytes - self._quarantined_bytes) // PAGE_BYTES
+            page_count = (self.flash_bytes - self._quarantined_bytes) // PAGE_BYTES
             checkpoint_pages = max(1, min(_MAX_CHECKPOINT_PAGES, page_count // 16))
+            self._shared_page_count = page_count - page_count // 8
+            max_count = self._shared_page_count - _count_pages(self.redo_file.measure_size())
             execute("PRAGMA cache_size = -32")
-            execute(f"PRAGMA max_page_count = {max(1, page_count - page_count // 8)}")
+            execute(f"PRAGMA max_page_count = {max(1, max_count)}")
             execute(f"PRAGMA wal_autocheckpoint = {checkpoint_pages}")
             execute(f"PRAGMA journal_size_limit = {checkpoint_pages * PAGE_BYTES}")
+
+    def _resize_redo_file(self, old_bytes: int, new_bytes: int) -> None:
+        """Move pages between the limits of the database and the redo log."""
+        added_count, execute = (
+            _count_pages(new_bytes) - _count_pages(old_bytes),
+            self.database.execute,
+        )
+        if added_count and self._shared_page_count is not None:
+            max_count = min(
+                execute("PRAGMA max_page_count").fetchone()[0] - added_count,
+                self._shared_page_count - _count_pages(new_bytes),
+            )
+            if added_count > 0 and execute("PRAGMA page_count").fetchone()[0] > max_count:
+                raise create_error(sqlite3.SQLITE_FULL, "the flash has no room for the redo log")
+            execute(f"PRAGMA max_page_count = {max(1, max_count)}").fetchall()
 
     def sync(self) -> None:
         self.database.commit()
@@ -179,8 +194,60 @@ class SqliteDisk:
             close_database(self._database, self._path)
 
     def measure_size(self) -> int:
-        paths = (self._path, Path(f"{self._path}-wal"))
+        paths = (self._path, Path(f"{self._path}-wal"), get_redo_path(self._path))
         return self._quarantined_bytes + sum(path.stat().st_size for path in paths if path.exists())
+
+
+class FlashFile:
+    """Opened for each call, so that no write goes to a file that has lost its name."""
+
+    def __init__(self, path: Path, use_fsync: bool, resize: Callable[[int, int], None]) -> None:
+        """`resize` is called with the old and the new size, and raises if the flash is full."""
+        self._path, self._use_fsync, self._resize = path, use_fsync, resize
+        self._is_name_synced = False
+
+    def measure_size(self) -> int:
+        with _convert_os_error(), suppress(FileNotFoundError):
+            return self._path.stat().st_size
+        return 0
+
+    def read(self, offset: int, size: int) -> bytes:
+        with _convert_os_error(), suppress(FileNotFoundError), self._path.open("rb", 0) as file:
+            return os.pread(file.fileno(), size, offset)
+        return b""
+
+    def write(self, offset: int, data: bytes) -> None:
+        size = self.measure_size()
+        self._resize(size, max(size, offset + len(data)))
+        with _convert_os_error():
+            if not size:
+                self._is_name_synced = False
+                self._path.touch()
+            with self._path.open("r+b") as file:
+                file.seek(offset)
+                file.write(data)
+
+    def truncate(self, size: int) -> None:
+        if size < (old_size := self.measure_size()):
+            with _convert_os_error():
+                os.truncate(self._path, size)
+            self._resize(old_size, size)
+
+    def sync(self) -> None:
+        if self._use_fsync:
+            with _convert_os_error():
+                sync_path(self._path)
+                if not self._is_name_synced:
+                    sync_path(self._path.parent)
+            self._is_name_synced = True
+
+
+def get_redo_path(database_path: Path) -> Path:
+    return Path(f"{database_path}.redo")
+
+
+def _count_pages(size_bytes: int) -> int:
+    return -(-size_bytes // PAGE_BYTES)
 
 
 def close_database(database: sqlite3.Connection, path: Path) -> None:
@@ -235,7 +302,8 @@ def _convert_os_error() -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        raise sqlite3.OperationalError(str(error)) from error
+        code = sqlite3.SQLITE_FULL if error.errno == errno.ENOSPC else sqlite3.SQLITE_IOERR
+        raise create_error(code, str(error)) from error
 
 
 def sync_path(path: Path) -> None:

@@ -14,7 +14,11 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet import store as tablet_store
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.storage import store
-from tilemesh.replication.storage.failures import DATABASE_ERRORS, Failure, diagnose_failure
+from tilemesh.replication.storage.failures import (
+    DATABASE_ERRORS,
+    Failure,
+    diagnose_failure_in_place,
+)
 from tilemesh.replication.storage.formats import DatabaseFormat, LaterFormatError
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import SqliteDisk, connect_read_only, sync_path
@@ -178,7 +182,7 @@ def _check_file(
         try:
             check_identity(database)
         except DATABASE_ERRORS as error:
-            failure = diagnose_failure(error, database, check_identity)
+            failure = diagnose_failure_in_place(error, database, check_identity)
             if failure is not Failure.DAMAGE:
                 raise
         except LaterFormatError as error:

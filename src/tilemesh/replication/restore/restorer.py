@@ -25,7 +25,6 @@ from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.restore.tile_replay import TileReplay
 from tilemesh.replication.storage.archives import list_archives, read_intact_entries
 from tilemesh.replication.storage.shard_log import ShardLog
-from tilemesh.replication.storage.store import LOG
 from tilemesh.replication.wire import (
     MAX_RESTORE_COUNT,
     RESTORE_BATCH_BYTES,
@@ -189,15 +188,10 @@ class Restorer:
 
     def _read_entries(self, key: int, first_index: int, max_count: int) -> list[Entry[Submit]]:
         """The open log may gain entries of the current epoch, which its leader decides on."""
-        log, rows = self._log, read_intact_entries(self._context.database, key, first_index)
+        log, rows = self._log, self._log.read_intact_entries(key, first_index)
         if key == log.group:
             rows = takewhile(lambda row: get_term_epoch(row[1].term) < log.epoch, rows)
-        entries = [entry for _, entry in islice(rows, max_count)]
-        end_index = first_index + len(entries)
-        if len(entries) < max_count and LOG.repair_record(self._context.database, key, end_index):
-            self._context.counters["repaired_entries"] += 1
-            return self._read_entries(key, first_index, max_count)
-        return entries
+        return [entry for _, entry in islice(rows, max_count)]
 
     def _send_batch(self) -> _Job:
         if self._batch:

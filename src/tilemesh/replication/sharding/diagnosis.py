@@ -166,7 +166,7 @@ def has_free_epoch(plan: MissionPlan, known_epoch: int) -> bool:
 
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
-    """A damaged log counts up to the first entry that parity cannot rebuild."""
+    """A damaged log counts up to its first corrupt entry."""
     terms, record = [0], None
     with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
         if node_id == TABLET_ID:
@@ -174,6 +174,6 @@ def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
         if shard in store.list_shards(database):
             with suppress(sqlite3.DatabaseError):
                 record = store.read_shard_record(database, shard)
-            terms.extend(entry.term for entry in store.LOG.scan_repaired(database, shard))
+            terms.extend(entry.term for _, entry in store.read_entries(database, shard))
             return _Copy(terms, record, True, bool(archives.list_archives(database, shard)))
     return _Copy(terms, record)

@@ -24,15 +24,8 @@ def list_logged_shards(database: sqlite3.Connection) -> set[int]:
     return {key if key >= 0 else ~key % _SHARD_LIMIT for key in store.LOG.list_owners(database)}
 
 
-def repair_logs(database: sqlite3.Connection, shard: int) -> int:
-    """Rebuild entries of the log and the archives of `shard` from parity, and count them."""
-    keys = (shard, *list_archives(database, shard))
-    return sum(store.LOG.repair_records(database, key) for key in keys)
-
-
 def create_archive(database: sqlite3.Connection, shard: int) -> int:
-    """Copy the intact or rebuilt entries of `shard` to a new archive, and return its key."""
-    store.LOG.repair_records(database, shard)
+    """Copy the intact entries of `shard` to a new archive, and return its key."""
     key = min(list_archives(database, shard), default=~shard + _SHARD_LIMIT) - _SHARD_LIMIT
     for index, entry in store.LOG.scan_intact_backwards(database, shard):
         store.LOG.write(database, key, index, entry)

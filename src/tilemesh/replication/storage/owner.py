@@ -22,6 +22,10 @@ class Owner(msgspec.Struct, frozen=True, array_like=True):
     def __str__(self) -> str:
         return f"{self.node_name} of mission {self.mission_id}"
 
+    def encode_identity(self) -> bytes:
+        """Every checksum in a redo log covers these bytes."""
+        return msgspec.msgpack.encode(self)
+
 
 OWNER: Final = RecordTable("owner", "id", "slot", Owner)
 _NAME_ID: Final = 1

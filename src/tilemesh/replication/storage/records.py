@@ -26,7 +26,7 @@ class RecordTable(Generic[Value]):
     """Maps (owner, item) to a value. The checksum covers the table name and the key as well."""
 
     def __init__(self, name: str, owner: str, item: str, value_type: type[Value]) -> None:
-        self._name = name
+        self.name = name
         self._decoder = msgspec.msgpack.Decoder(value_type)
         self.schema = (
             f"CREATE TABLE {name} ({owner} INTEGER, {item}, record BLOB,"
@@ -34,6 +34,8 @@ class RecordTable(Generic[Value]):
         )
         self._key_columns = f"{owner}, {item}"
         key = f"{owner} = ? AND {item}"
+        self._key_condition = f"{key} = ?"
+        self._row_columns = f"{owner}, {item}, CAST(record AS BLOB)"
         self._insert = f"INSERT OR REPLACE INTO {name} VALUES (?, ?, ?)"
         self._select = f"SELECT CAST(record AS BLOB) FROM {name} WHERE {key} = ?"
         select = f"SELECT {item}, CAST(record AS BLOB) FROM {name} WHERE {key}"
@@ -88,6 +90,10 @@ class RecordTable(Generic[Value]):
         rows = database.execute(self._select_indices, (owner,))
         return [item for (item,) in rows if isinstance(item, int)]
 
+    def has_items_from(self, database: sqlite3.Connection, owner: int, first_item: int) -> bool:
+        """Corrupt records count too."""
+        return database.execute(self._scan, (owner, first_item)).fetchone() is not None
+
     def list_owners(self, database: sqlite3.Connection) -> list[int]:
         rows = database.execute(self._select_owners)
         return [owner for (owner,) in rows if isinstance(owner, int)]
@@ -106,9 +112,9 @@ class RecordTable(Generic[Value]):
         row_ids: set[int] = set()
         for order in ("rowid", "rowid DESC", self._key_columns):
             with suppress(*DATABASE_ERRORS):
-                rows = damaged.execute(f"SELECT rowid FROM {self._name} ORDER BY {order}")
+                rows = damaged.execute(f"SELECT rowid FROM {self.name} ORDER BY {order}")
                 row_ids.update(row_id for (row_id,) in rows)
-        query = f"SELECT * FROM {self._name} WHERE rowid = ?"
+        query = f"SELECT * FROM {self.name} WHERE rowid = ?"
         for row_id in sorted(row_ids):
             try:
                 (row,) = damaged.execute(query, (row_id,))
@@ -124,7 +130,7 @@ class RecordTable(Generic[Value]):
         """Return those of the unreadable `row_ids` that have the key which the index names."""
         columns, hidden_rows = self._key_columns, []
         with suppress(*DATABASE_ERRORS):
-            query = f"SELECT rowid, {columns} FROM {self._name} ORDER BY {columns}"
+            query = f"SELECT rowid, {columns} FROM {self.name} ORDER BY {columns}"
             keys = {key for key in damaged.execute(query) if key[0] in row_ids}
             hidden_rows = [row[1:] for row in read_orphaned_rows(damaged) if row[:3] in keys]
         return hidden_rows
@@ -137,7 +143,7 @@ class RecordTable(Generic[Value]):
         database.execute(self._insert, row)
 
     def _compute_checksum(self, owner: int, item: Item, data: bytes) -> bytes:
-        key = f"{self._name} {owner} {item!r}".encode()
+        key = f"{self.name} {owner} {item!r}".encode()
         return zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_BYTES)
 
     def _encode(self, owner: int, item: Item, value: Value) -> bytes:
@@ -151,5 +157,5 @@ class RecordTable(Generic[Value]):
 
     def _decode(self, owner: int, item: Item, record: bytes | None) -> Value:
         if record is None or not self._is_intact(owner, item, record):
-            raise CorruptRecordError(f"record ({owner}, {item!r}) of {self._name} is corrupt")
+            raise CorruptRecordError(f"record ({owner}, {item!r}) of {self.name} is corrupt")
         return self._decoder.decode(record[_CHECKSUM_BYTES:])

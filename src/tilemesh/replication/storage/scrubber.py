@@ -5,6 +5,7 @@ from typing import Final
 
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.storage import store
+from tilemesh.replication.storage.durable_tables import get_redo_writer
 from tilemesh.replication.storage.failures import drop_page_cache
 from tilemesh.replication.storage.owner import create_owner, write_owner
 from tilemesh.replication.storage.shard_log import ShardLog
@@ -56,8 +57,9 @@ class Scrubber:
             index = 0
             while (index := index + 1) <= log.last_index:
                 yield log.estimate_entry_bytes(log.read_entry(index))
-            yield from store.LOG.parities.verify_records(database, log.group)
             if log.record.outcome_count:
                 yield from store.OUTCOMES.verify_records(database, log.group)
                 for tile in self._context.placement.get_tiles(log.group):
                     yield from store.TILES.verify_records(database, tile)
+        if writer := get_redo_writer(database):
+            yield from writer.verify_frames()

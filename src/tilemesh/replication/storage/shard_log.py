@@ -10,7 +10,6 @@ from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.log import Log
 from tilemesh.replication.raft.messages import Entry, Incarnation
 from tilemesh.replication.storage import archives, store
-from tilemesh.replication.storage.parity import count_records
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.store import ShardRecord
 from tilemesh.replication.wire import LogGap
@@ -22,7 +21,7 @@ class ShardLog(Log[Submit]):
     record: ShardRecord
 
     def __init__(self, context: ReplicaContext, shard: int) -> None:
-        """Load and verify the log. It ends before the first entry that parity cannot rebuild.
+        """Load and verify the log. It ends before the first entry that the disk has lost.
 
         Intact entries after that one stay on the disk, behind a `gap`. Until the gap is filled, the
         replica acts as a new copy, but its record keeps the id of the complete one.
@@ -30,9 +29,11 @@ class ShardLog(Log[Submit]):
         super().__init__(shard, context.random)
         database = self._database = context.database
         self._counters = context.counters
-        self.archive_count = len(archives.list_archives(database, shard))
-        if repaired_count := archives.repair_logs(database, shard):
-            self._counters["repaired_entries"] += repaired_count
+        self._archive_lengths: dict[int, int] = {}
+        """By key, the number of entries that could be read at the start or at its creation."""
+        for key in archives.list_archives(database, shard):
+            self._measure_archive(key)
+        self.archive_count = len(self._archive_lengths)
         self.on_reset: Callable[[], None] = lambda: None
         """Called when applied entries have been deleted."""
         self.on_gap_archived: Callable[[int], None] = lambda key: None
@@ -49,9 +50,11 @@ class ShardLog(Log[Submit]):
         last_intact_index, _ = next(store.LOG.scan_intact_backwards(database, shard), (0, None))
         if last_intact_index > self.last_index:
             self.gap = self.find_last_gap(last_intact_index)
-        has_corrupt_end = store.LOG.delete_from(database, shard, last_intact_index + 1) > 0
+        if has_corrupt_end := store.LOG.has_items_from(database, shard, last_intact_index + 1):
+            self._delete_entries(last_intact_index + 1)
         if has_corrupt_end or self.record.applied_index > last_intact_index:
             self.is_repaired = is_lost = True
+        self._intact_count = self._count_intact_entries() if self.gap else 0
         self.record.term = max(self.record.term, self.end[0])
         if self.record.applied_index != store.UNKNOWN_APPLIED_INDEX:
             self.advance_commit(min(self.record.applied_index, self.last_index))
@@ -102,6 +105,20 @@ class ShardLog(Log[Submit]):
             raise CorruptRecordError(f"entry {index} of shard {self.group} is missing")
         return store.convert_entry(entry)
 
+    def read_intact_entries(
+        self, key: int, first_index: int
+    ) -> Iterator[tuple[int, Entry[Submit]]]:
+        """Yield entries of this log or of an archive, up to the first that the disk has lost.
+
+        One that has become corrupt since the start raises `CorruptRecordError`, so that the next
+        start restores it from the redo log.
+        """
+        index = first_index - 1
+        for index, entry in archives.read_intact_entries(self._database, key, first_index):
+            yield index, entry
+        if index < self._archive_lengths.get(key, self.last_index):
+            raise CorruptRecordError(f"entry {index + 1} of log {key} has become corrupt")
+
     def find_last_gap(self, intact_index: int) -> LogGap | None:
         """Return the last gap before the intact entry at `intact_index`."""
         end_index, end_term = intact_index + 1, 0
@@ -117,7 +134,10 @@ class ShardLog(Log[Submit]):
         assert self.gap is not None
         is_superseded = get_term_epoch(self.gap.end_term) < get_term_epoch(leader_term)
         if is_superseded or first_index <= self.record.applied_index:
-            self.on_gap_archived(archives.create_archive(self._database, self.group))
+            if self._count_intact_entries() < self._intact_count:
+                raise CorruptRecordError(f"an entry of shard {self.group} has become corrupt")
+            self.on_gap_archived(key := archives.create_archive(self._database, self.group))
+            self._measure_archive(key)
         self._delete_entries(first_index)
         self.gap = None
         self.record.has_lost_state, self.record.copy_id = True, self.incarnation.copy_id
@@ -131,14 +151,6 @@ class ShardLog(Log[Submit]):
     def estimate_entry_bytes(self, entry: Entry[Submit]) -> int:
         return _ENTRY_OVERHEAD_BYTES + (entry.command.payload_bytes if entry.command else 0)
 
-    def estimate_missing_bytes(self, index: int) -> float:
-        """Only the first entry of a stripe adds a parity record, so the others cost less."""
-        if index >= self.last_index:
-            return 0
-        record_count = count_records(self.last_index)
-        records_per_entry = (record_count - count_records(index)) / (self.last_index - index)
-        return self.estimate_bytes_after(index) * records_per_entry * self.last_index / record_count
-
     def archive_entries(self, first_index: int) -> None:
         """If a committed entry is deleted, the log starts from nothing, as a new incarnation.
 
@@ -150,6 +162,7 @@ class ShardLog(Log[Submit]):
         last_command_index = max((index for index, entry in entries if entry.command), default=0)
         if last_command_index >= (1 if is_committed else first_index):
             key = archives.create_archive(self._database, self.group)
+            self._measure_archive(key)
             self.record.archive_commit_indices[key] = self.commit_index
             self.save_record()
             self.archive_count += 1
@@ -162,6 +175,14 @@ class ShardLog(Log[Submit]):
             )
             self.on_reset()
         self.truncate_entries(first_index)
+
+    def _measure_archive(self, key: int) -> None:
+        self._archive_lengths[key] = sum(
+            1 for _ in archives.read_intact_entries(self._database, key)
+        )
+
+    def _count_intact_entries(self) -> int:
+        return sum(1 for _ in store.LOG.scan_intact_backwards(self._database, self.group))
 
     def _write_entry(self, index: int, entry: Entry[Submit]) -> None:
         self.discard_gaps()

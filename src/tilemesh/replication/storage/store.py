@@ -6,8 +6,8 @@ whole mission. The readers raise `CorruptRecordError` for a record that fails it
 
 import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, suppress
-from typing import Final, NamedTuple
+from contextlib import suppress
+from typing import Any, Final, NamedTuple
 
 import msgspec
 
@@ -18,21 +18,17 @@ from tilemesh.protocol.messages import Restored, Status, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Configuration, Entry
 from tilemesh.replication.sharding.placement import plan_shards
-from tilemesh.replication.storage.failures import check_structure
+from tilemesh.replication.storage.durable_tables import CHECKPOINT, DurableTable, PartlyDurableTable
 from tilemesh.replication.storage.formats import DatabaseFormat
 from tilemesh.replication.storage.formats import LaterFormatError as LaterFormatError
 from tilemesh.replication.storage.formats import UnknownFormatError as UnknownFormatError
 from tilemesh.replication.storage.owner import OWNER, create_owner, write_owner
-from tilemesh.replication.storage.parity import ParityTable
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.storage.tile_records import TileRecord, get_restore_range, restore_state
 
-FORMAT_VERSION: Final = 6
-"""Version 5 lacks the log's parity, and version 4 also the owner record. Version 3 also has at
-most seven voters, and no seal.
-"""
+FORMAT_VERSION: Final = 7
 OLDEST_FORMAT_VERSION: Final = 2
-"""The readers accept it too. Its shards had other tiles, so no replica can continue from it."""
+"""The readers accept every version from this one on. `migration` lists their differences."""
 FORMAT: Final = DatabaseFormat("replica", FORMAT_VERSION, (OLDEST_FORMAT_VERSION,))
 UNKNOWN_APPLIED_INDEX: Final = 2**32
 """Beyond any log, so the shard opens with lost state. It says nothing of what is committed."""
@@ -86,14 +82,22 @@ class LoggedDelta(NamedTuple):
     submit: Submit
 
 
-SHARDS: Final = RecordTable("shards", "shard", "slot", ShardRecord)
-LOG: Final = ParityTable("log", "shard", "log_index", StoredEntry)
+SHARDS: Final = PartlyDurableTable(
+    "shards",
+    "shard",
+    "slot",
+    ShardRecord,
+    derived_fields={"applied_index", "outcome_count", "version_count"},
+)
+LOG: Final = DurableTable("log", "shard", "log_index", StoredEntry)
 OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
-MARKERS: Final = RecordTable("markers", "slot", "key", MarkerRecord)
-_TABLES: Final = (SHARDS, LOG, LOG.parities, OUTCOMES, TILES, MARKERS, OWNER)
-_OVERRIDES_SCHEMA: Final = RecordTable("overrides", "shard", "slot", msgspec.Raw).schema
-"""Of a table up to version 6, which `upgrade_disk` drops."""
+MARKERS: Final = DurableTable("markers", "slot", "key", MarkerRecord)
+TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, MARKERS, OWNER, CHECKPOINT)
+DURABLE_TABLES: Final[dict[str, DurableTable[Any]]] = {
+    table.name: table for table in TABLES if isinstance(table, DurableTable)
+}
+"""The redo log holds these too. The others are derived from them."""
 
 
 def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
@@ -107,27 +111,8 @@ def initialize_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     disk.sync()
 
 
-def upgrade_disk(disk: Disk, node_id: int, plan: MissionPlan) -> None:
-    """Bring the disk to this version. A used one of version 2 raises `ValueError`."""
-    database = disk.database
-    (version,) = database.execute("PRAGMA user_version").fetchone()
-    if version != OLDEST_FORMAT_VERSION:
-        database.execute("DROP TABLE IF EXISTS overrides")
-        create_tables(database)
-        write_owner(database, create_owner(plan, node_id))
-        return
-    if any(read_shard_record(database, shard) != ShardRecord() for shard in list_shards(database)):
-        raise ValueError(
-            f"the replica database of node {node_id} has format version {version} "
-            "and is in use; finish this mission with the release that began it"
-        )
-    erase_database(database)
-    disk.sync()
-    initialize_disk(disk, node_id, plan)
-
-
 def create_tables(database: sqlite3.Connection) -> None:
-    for table in _TABLES:
+    for table in TABLES:
         table.create(database)
     FORMAT.write_version(database)
 
@@ -135,27 +120,6 @@ def create_tables(database: sqlite3.Connection) -> None:
 def is_initialized(database: sqlite3.Connection) -> bool:
     """Return False for an empty database; raise `LaterFormatError` or `UnknownFormatError`."""
     return FORMAT.read_version(database) > 0
-
-
-def check_database(database: sqlite3.Connection) -> None:
-    """Raise one of `DATABASE_ERRORS` unless the header, the schema and all pages are intact."""
-    FORMAT.read_version(database)
-    check_structure(database, {_OVERRIDES_SCHEMA, *(table.schema for table in _TABLES)})
-
-
-def salvage_records(
-    damaged: sqlite3.Connection, database: sqlite3.Connection, *, copies_log: bool = True
-) -> None:
-    """Copy the intact records that cannot be recomputed from `damaged` to the empty `database`.
-
-    Damaged pages may hide the end of a log, so every shard starts with lost state.
-    """
-    create_tables(database)
-    for table in _TABLES:
-        if table not in (OUTCOMES, TILES) and (copies_log or table not in (LOG, LOG.parities)):
-            table.copy_intact_records(damaged, database)
-    for shard in SHARDS.list_owners(database):
-        mark_state_lost(database, shard)
 
 
 def mark_state_lost(database: sqlite3.Connection, shard: int) -> None:
@@ -167,14 +131,13 @@ def mark_state_lost(database: sqlite3.Connection, shard: int) -> None:
         )
 
 
-def erase_database(database: sqlite3.Connection) -> None:
-    """Overwrite all pages, which also works where a damaged one makes DROP TABLE fail."""
-    database.rollback()
-    (page_bytes,) = database.execute("PRAGMA page_size").fetchone()
-    with closing(sqlite3.connect(":memory:")) as empty_database:
-        # A backup into a database in WAL mode fails unless the page sizes are equal.
-        empty_database.execute(f"PRAGMA page_size = {page_bytes}")
-        empty_database.backup(database)
+def measure_free_bytes(database: sqlite3.Connection) -> int:
+    """Return the flash that the database and its redo log may still take."""
+    max_count, used_count, free_count, page_bytes = (
+        int(database.execute(f"PRAGMA {name}").fetchone()[0])
+        for name in ("max_page_count", "page_count", "freelist_count", "page_size")
+    )
+    return (max_count - used_count + free_count) * page_bytes
 
 
 def list_shards(database: sqlite3.Connection) -> list[int]:
