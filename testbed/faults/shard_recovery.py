@@ -29,7 +29,8 @@ class Operator:
         simulator = self._simulator
         status = TabletStore(simulator.hosts[TABLET_ID]._disk.database).read_status()
         for stall in status.stalls if status else ():
-            if self._approves_all or self._needs_recovery(stall.shard):
+            is_offered = stall.recovery_id is not None
+            if is_offered and (self._approves_all or self._needs_recovery(stall.shard)):
                 self._recovery_ids.add(stall.recovery_id)
                 self.recovered_shards.add(stall.shard)
         simulator.nodes[TABLET_ID].approve_recoveries(list(self._recovery_ids))

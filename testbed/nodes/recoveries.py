@@ -11,7 +11,7 @@ SWARM = ("swarm.replicas=5", "swarm.drones=9", "merge.send_redundant=true")
 
 
 def approve_stalls(swarm):
-    stalls = read_stalls(swarm)
+    stalls = [stall for stall in read_stalls(swarm) if stall.recovery_id is not None]
     swarm.get_node(TABLET_ID).approve_recoveries([stall.recovery_id for stall in stalls])
     return stalls
 

@@ -47,3 +47,39 @@ def test_page_names_the_stalled_region_and_its_loss_before_it_recovers(open_page
         assert regions[0]["shard"] not in [r["shard"] for r in tablet.fetch_json("stalled-regions")]
     finally:
         swarm.stop()
+
+
+def test_lone_survivor_stays_stalled_and_the_dialog_reopens_unarmed(open_page, tmp_path):
+    faults = FAULTS.replace("count = 3", "count = 4")
+    swarm = SteppedSwarm(build_small_world(tmp_path, 2000, faults), tmp_path / "run")
+    try:
+        swarm.advance_to(80)
+        tablet = open_page(swarm.endpoint.url)
+        row, problem = map(tablet.page.locator, ("#stalls > div:first-child", "#stall-problem"))
+        tablet.press_button("Review…")
+        row.get_by_role("button").tap()
+        tablet.page.route("**/recoveries/*", lambda r: r.fulfill(status=409, json={"detail": "no"}))
+        tablet.press_button("Accept the loss and recover")
+        expect(problem).to_contain_text("Cannot recover")
+        tablet.page.unroute_all(behavior="wait")
+        tablet.page.tap("#stall-close")
+        tablet.press_button("Review…")
+        expect(problem).to_have_text("")
+        expect(row.get_by_role("button")).to_have_text(["Recover…"])
+
+        row.get_by_role("button").tap()
+        tablet.press_button("Accept the loss and recover")
+        expect(row).to_contain_text("Recovering")
+
+        def has_leader():
+            swarm.advance_to(swarm.t + 1)
+            regions = tablet.fetch_json("stalled-regions")
+            assert len(regions) == 5
+            return regions[0]["cause"] != "no_leader"
+
+        wait_until(has_leader)
+        swarm.advance_to(swarm.t + 60)
+        expect(row).to_contain_text("Nothing can be saved until a second replica is in range.")
+        expect(tablet.page.locator("#stall-banner")).to_contain_text("Stalled: 5 regions")
+    finally:
+        swarm.stop()

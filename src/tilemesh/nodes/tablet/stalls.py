@@ -18,22 +18,24 @@ from tilemesh.replication.wire import CopyQuery, CopyReport, ForceRecovery, enco
 
 _SILENCE_S: Final = 30.0
 """A shard that can heal by itself has done so by then."""
-_SURVEY_INTERVAL_S: Final = 8.0
-_REPORT_LIFETIME_S: Final = 3.5 * _SURVEY_INTERVAL_S
-_MIN_SURVEY_COUNT: Final = 3
-"""The first survey finds the voters, and the second has asked all of them."""
+_QUERY_INTERVAL_S: Final = 8.0
+_REPORT_LIFETIME_S: Final = 3.5 * _QUERY_INTERVAL_S
+_MIN_QUERY_COUNT: Final = 3
+"""The first query finds the voters, and the second has asked all of them."""
 _SEARCH_COUNT: Final = 3
 _RESEND_INTERVAL_S: Final = 3.0
 
 
 @dataclass
-class _Survey:
+class _QueryRound:
     since_s: float
     next_s: float = -math.inf
     count: int = 0
     reports: dict[int, tuple[float, CopyReport]] = field(default_factory=dict)
     """By sender, with the time of arrival."""
     forced_s: float = -math.inf
+    listed_at: float | None = None
+    """From then on the shard is stalled until it reports that it can commit."""
 
 
 class StallMonitor:
@@ -41,7 +43,7 @@ class StallMonitor:
         self._views = views
         self._context = context
         self._directory = directory
-        self._surveys: dict[int, _Survey] = {}
+        self._rounds: dict[int, _QueryRound] = {}
         self._unproven_s: dict[int, float] = {}
         """By shard, when a restarted member last reported. It does so unasked once it is alone."""
         self._seen_indices: dict[int, int] = {}
@@ -59,8 +61,8 @@ class StallMonitor:
         is_restarted = report.configuration.get_voter(source) != report.sender
         if is_restarted and source in report.configuration.in_sync and not report.has_leader:
             self._unproven_s[report.shard] = now
-        if report.shard in self._surveys:
-            self._surveys[report.shard].reports[source] = now, report
+        if report.shard in self._rounds:
+            self._rounds[report.shard].reports[source] = now, report
 
     def poll_shard(
         self, now: float, shard: int, contact_s: float | None, awake_s: float
@@ -69,22 +71,34 @@ class StallMonitor:
         since_s = max(awake_s, contact_s or awake_s)
         reported_s = self._unproven_s.get(shard, -math.inf)
         is_unproven = reported_s > max(contact_s or -math.inf, now - _REPORT_LIFETIME_S)
-        if now - since_s < _SILENCE_S and not is_unproven:
-            self._surveys.pop(shard, None)
+        listed_at = self._rounds[shard].listed_at if shard in self._rounds else None
+        is_listed = listed_at is not None and (contact_s or -math.inf) <= listed_at
+        if now - since_s < _SILENCE_S and not (is_unproven or is_listed):
+            self._rounds.pop(shard, None)
             return None
-        survey = self._surveys.setdefault(shard, _Survey(contact_s or min(now, since_s)))
+        query_round = self._rounds.setdefault(shard, _QueryRound(contact_s or min(now, since_s)))
         lifetime_s = _REPORT_LIFETIME_S * self._context.mesh.get_retry_factor()
-        reports = [r for t, r in survey.reports.values() if now - t < lifetime_s]
-        if any(report.has_leader for report in reports):
+        reports = [r for t, r in query_round.reports.values() if now - t < lifetime_s]
+        led_configurations = [report.configuration for report in reports if report.has_leader]
+        is_single_copy = {len(configuration.in_sync) for configuration in led_configurations} == {1}
+        if led_configurations and not (is_single_copy or is_listed):
             return None
-        if now >= survey.next_s:
-            self._send_queries(now, shard, survey, reports)
+        if now >= query_round.next_s:
+            self._send_queries(now, shard, query_round, reports)
         has_member = any(r.sender.node_id in r.configuration.in_sync for r in reports)
-        if not reports or (survey.count < _MIN_SURVEY_COUNT and not (is_unproven and has_member)):
+        is_known = query_round.count >= _MIN_QUERY_COUNT or (is_unproven and has_member)
+        if not (is_listed or (reports and is_known)):
             return None
-        stall, best = self._describe_stall(shard, survey.since_s, reports)
-        if stall.recovery_id in self.approved_ids and now - survey.forced_s > _RESEND_INTERVAL_S:
-            survey.forced_s, survivor = now, best.sender.node_id
+        query_round.listed_at = listed_at if is_listed else now
+        if led_configurations or not reports:
+            cause = "single_copy" if is_single_copy else "no_commit"
+            return ShardStall(shard, query_round.since_s, cause=cause)
+        stall, best = self._describe_stall(shard, query_round.since_s, reports)
+        if (
+            stall.recovery_id in self.approved_ids
+            and now - query_round.forced_s > _RESEND_INTERVAL_S
+        ):
+            query_round.forced_s, survivor = now, best.sender.node_id
             recovery = ForceRecovery(best, self._find_known_epoch(shard, reports))
             self._context.send_message(now, survivor, recovery, TrafficClass.CONTROL)
             self._directory.reset_route(shard, survivor)
@@ -92,12 +106,12 @@ class StallMonitor:
         return stall
 
     def _send_queries(
-        self, now: float, shard: int, survey: _Survey, reports: list[CopyReport]
+        self, now: float, shard: int, query_round: _QueryRound, reports: list[CopyReport]
     ) -> None:
         order = self._directory.list_search_order(shard)
-        start = _SEARCH_COUNT * survey.count % len(order)
-        survey.next_s = now + _SURVEY_INTERVAL_S * self._context.mesh.get_retry_factor()
-        survey.count += 1
+        start = _SEARCH_COUNT * query_round.count % len(order)
+        query_round.next_s = now + _QUERY_INTERVAL_S * self._context.mesh.get_retry_factor()
+        query_round.count += 1
         replicas = {
             *order[start : start + _SEARCH_COUNT],
             *self._directory.get_route(shard).members,

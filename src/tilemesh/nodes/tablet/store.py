@@ -99,16 +99,17 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
 
 
 class ShardStall(msgspec.Struct, frozen=True):
-    """A shard without a leader. `viewer.api.recovery.StalledRegion` documents the fields."""
+    """A shard that cannot commit. `viewer.api.recovery.StalledRegion` documents the fields."""
 
     shard: int
     since_s: float
-    silent_members: list[str]
-    survivor: str
-    entry_count: int
-    is_survivor_current: bool
-    lost_entry_count: int
-    recovery_id: int
+    silent_members: list[str] = []
+    survivor: str | None = None
+    entry_count: int = 0
+    is_survivor_current: bool = False
+    lost_entry_count: int = 0
+    recovery_id: int | None = None
+    cause: str = "no_leader"
 
 
 class CellChange(IntEnum):

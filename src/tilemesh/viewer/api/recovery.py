@@ -1,6 +1,6 @@
 """Regions whose shard has stopped, and the operator's recovery of one."""
 
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 import numpy as np
@@ -28,6 +28,9 @@ class StalledRegion(ApiModel):
     minimum: Vector
     maximum: Vector
     since_s: float
+    cause: Literal["no_leader", "single_copy", "no_commit", "failing_disks"]
+    """Only `no_leader` calls for a recovery. With `single_copy`, the leader reaches no second
+    replica. With `no_commit`, a stalled region has not yet reported that it saves again."""
     silent_members: list[str] = Field(default_factory=list)
     """Destroyed or cut off. If they are only cut off, their deltas are restored on their return."""
     survivor: str | None = None
@@ -39,7 +42,7 @@ class StalledRegion(ApiModel):
     """Log entries that the tablet knows to be missing on the survivor."""
     recovery_id: int | None = None
     """Names exactly this recovery, and changes with the survivor's state. It is null, like
-    `survivor`, if the region only waits for the replicas' full or failing disks."""
+    `survivor`, unless `cause` is `no_leader`."""
     is_approved: bool
 
 
@@ -54,7 +57,8 @@ def list_stalled_regions(
     stalls = {stall.shard: msgspec.structs.asdict(stall) for stall in status.stalls}
     if tablet_map.get_trust(snapshot).has_failing_disks:
         for shard in set(tablet_map.layout.tile_shards) - stalls.keys():
-            stalls[shard] = {"shard": shard, "since_s": status.shard_contact_s[shard] or status.t}
+            since_s = status.shard_contact_s[shard] or status.t
+            stalls[shard] = {"shard": shard, "since_s": since_s, "cause": "failing_disks"}
     for shard, stall in sorted(stalls.items()):
         tiles = [t for t, owner in enumerate(tablet_map.layout.tile_shards) if owner == shard]
         layers = {grid.get_tile_index(tile)[2] for tile in tiles}

@@ -6,6 +6,12 @@ import { formatCount, formatDuration, formatFloors } from "../format.js";
 import { TileState } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
 
+const WAIT_TEXTS = {
+  single_copy: "Nothing can be saved until a second replica is in range.",
+  no_commit: "Waiting for its replicas to confirm that they save again…",
+  failing_disks: "The replicas' disks are full or failing.",
+};
+
 function describeRegion({ shard, floors, minimum, maximum }) {
   const [x, y] = [0, 1].map((axis) => `${minimum[axis].toFixed(0)} to ${maximum[axis].toFixed(0)}`);
   return `Region ${shard}: ${formatFloors(floors)}, x ${x} m, y ${y} m.`;
@@ -26,11 +32,16 @@ function* describeLoss(region) {
   if (!state.status.can_save) yield "Fewer than two replicas can save, so saving will not resume.";
 }
 
+/** Arms one recovery, or none. An error belongs to the previous attempt. */
+function selectRecovery(id) {
+  getElement("stall-problem").textContent = "";
+  updateState({ recoveryId: id });
+}
+
 async function approveRecovery(id) {
-  const problem = getElement("stall-problem");
-  problem.textContent = "";
+  selectRecovery(id);
   await sendRequest(`recoveries/${id}`, { method: "PUT" }).catch((error) => {
-    problem.textContent = `Cannot recover: ${describeError(error)}.`;
+    getElement("stall-problem").textContent = `Cannot recover: ${describeError(error)}.`;
   });
 }
 
@@ -45,15 +56,15 @@ function describeUnlistedRegion({ tiles, hadOutage }) {
 function createActions(region) {
   const { recovery_id: id } = region;
   if (!state.layout.is_live || state.status.has_ended) return [];
-  if (id === null) return [createElement("span", {}, "The replicas' disks are full or failing.")];
+  if (id === null) return [createElement("span", {}, WAIT_TEXTS[region.cause])];
   if (region.is_approved) return [createElement("span", {}, "Recovering…")];
   if (state.recoveryId !== id) {
-    return [createButton("Recover…", () => updateState({ recoveryId: id }))];
+    return [createButton("Recover…", () => selectRecovery(id))];
   }
   return [
     createElement("span", {}, [...describeLoss(region)].join(" ")),
     createButton("Accept the loss and recover", () => approveRecovery(id)),
-    createButton("Cancel", () => updateState({ recoveryId: null })),
+    createButton("Cancel", () => selectRecovery(null)),
   ];
 }
 
@@ -80,6 +91,7 @@ function renderRows(rows) {
 export function startStalls() {
   const [dialog, rows] = [getElement("stall-dialog"), new Map()];
   getElement("stall-review").onclick = () => {
+    selectRecovery(null);
     rows.clear();
     getElement("stalls").replaceChildren();
     renderRows(rows);
