@@ -4,6 +4,7 @@ import random
 import sqlite3
 from collections import Counter, defaultdict
 from heapq import heappop, heappush
+from unittest import mock
 
 import msgspec
 
@@ -15,6 +16,8 @@ from testbed.replication.copies import stall_applies
 from testbed.replication.fakes import zero_redo_log
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.messages import Outcome, Status, Submit
+from tilemesh.replication.admission import writes
+from tilemesh.replication.admission.spread import is_spread
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import decode_message
@@ -86,8 +89,26 @@ class DisturbedSimulator(Simulator):
 
     def run(self):
         stalls = self._case.apply_stalls
-        with stall_applies(lambda: any(s.start_s <= self.now < s.end_s for s in stalls)):
+        with (
+            stall_applies(lambda: any(s.start_s <= self.now < s.end_s for s in stalls)),
+            mock.patch.object(writes, "is_spread", self._is_spread),
+        ):
             return super().run()
+
+    def _is_spread(self, plan, floors):
+        """After the faults, survivors whose true floors allow no spread acknowledge anyway.
+
+        The case then drains, so every withheld delta is checked like any other.
+        """
+        if is_spread(plan, floors):
+            return True
+        survivor_ids, positions = (
+            set(plan.replica_ids) - self.injector.lost_ids,
+            self.mission.positions,
+        )
+        true_floors = [plan.get_floor(positions.get_position(n, self.now)[2]) for n in survivor_ids]
+        is_impossible = max(true_floors) - min(true_floors) < min(2, len(plan.floor_levels_m) // 2)
+        return is_impossible and self.now > self._message_faults_end_s
 
     def run_interval(self):
         self.mission.links.cut_pairs = {

@@ -9,6 +9,7 @@ Any number of nodes may crash, pause or be cut off at once. Only these are held 
 
 A double loss is an exception to the first two. If every shard is healed and has five voters, two
 replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
+Two restarts before a destroyed replica is replaced are not held back, but allow a recovery.
 The tablet's destruction is never held back, and excuses no stall.
 
 Every case must make progress in every shard. Faults beyond the model set `allows_recovery` or
@@ -211,6 +212,8 @@ class BoundedInjector(RecordingInjector):
     def __init__(self, simulator, case):
         super().__init__(simulator, case)
         self._unhealed_kind, self._has_tablet_lost_disk = None, False
+        self._restarted_ids = set()
+        """Since the last destruction of a replica."""
         for stall in case.apply_stalls:  # During a stall, its lagging replica hides the healing.
             self._schedule(stall.start_s, self._get_unhealed_kind)
 
@@ -237,6 +240,9 @@ class BoundedInjector(RecordingInjector):
     def record_restart(self, node_id):
         if node_id in self._replica_ids and self._is_restart_beyond_model():
             self.allows_recovery |= self._simulator.now != self._case.double_loss_s
+        if node_id in self._replica_ids and self._get_unhealed_kind() == "destroy":
+            self._restarted_ids.add(node_id)
+            self.allows_recovery |= len(self._restarted_ids) > 1
 
     def crash_node(self, node_id, restart_s):
         self.record_restart(node_id)
@@ -246,7 +252,7 @@ class BoundedInjector(RecordingInjector):
         kind = self._case.faults[index]["kind"]
         super()._kill_nodes(index, nodes, end_s)
         if kind in DISK_LOSS_KINDS and self._replica_ids.intersection(nodes):
-            self._unhealed_kind = kind
+            self._unhealed_kind, self._restarted_ids = kind, set()
         self._has_tablet_lost_disk |= kind in DISK_LOSS_KINDS and TABLET_ID in nodes
 
     def _allows_disk_loss(self, kind):

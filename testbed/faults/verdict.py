@@ -20,6 +20,7 @@ _REPLICA_COUNTERS = (
     "recoveries",
     "member_changes",
     "disk_errors",
+    "withheld_outcomes",
 )
 
 

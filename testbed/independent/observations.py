@@ -4,6 +4,7 @@ This package uses the standard library only and reaches Tilemesh through its com
 documented file formats.
 """
 
+import bisect
 import json
 import math
 import subprocess
@@ -38,6 +39,8 @@ class Observations:
     memberships: list[tuple] = field(default_factory=list)
     """(shard, members, start_s, end_s): telemetry names `members` at some time in between."""
     run_directory: Path | None = None
+    can_spread: bool = True
+    """False if the surviving replicas have ended on floors that one collapse would take."""
 
     def select_events(self, *events):
         return [record for record in self.history if record["event"] in events]
@@ -183,6 +186,10 @@ class Observations:
         applied_rows = {min(rows[r]) for r in self.holders.get(delta, rows) if rows.get(r)}
         return {replica for replica in rows if applied_rows.intersection(rows[replica])}
 
+    def list_original_versions(self, delta):
+        paths = self.database_paths.values()
+        return [v for path in paths for v in stored_logs.read_original_versions(path, delta)]
+
     def get_acknowledged_versions(self, before_s=float("inf")):
         """Return each tile's highest version that was acknowledged before `before_s`."""
         versions = {}
@@ -242,6 +249,19 @@ def read_memberships(telemetry_path):
     yield from ((*key, t, previous_s + TELEMETRY_INTERVAL_S) for key, t in starts_s.items())
 
 
+def check_spread(run_directory, faults):
+    """Return `Observations.can_spread`, from the last waypoint of each replica's true flight."""
+    plan = json.loads((run_directory / "plan.json").read_text())
+    levels_m, floors = plan["floor_levels_m"], []
+    destroyed = {node for fault in faults if fault["kind"] == "destroy" for node in fault["nodes"]}
+    for path in run_directory.glob("flights/replica-*.jsonl"):
+        legs = [record[1] for record in parse_json_lines(path.read_text()) if record[0] == "leg"]
+        if legs and path.stem not in destroyed:
+            floors.append(max(1, bisect.bisect_right(levels_m, legs[-1][0][-1][3])))
+    is_required = plan.get("placement") == "across_floors" and plan["replica_count"] > 3
+    return not (is_required and floors) or max(floors) - min(floors) >= min(2, len(levels_m) // 2)
+
+
 def load_observations(run_directory):
     """Read `run_directory` and replay its logs. Raise ValueError if it cannot be replayed."""
     run = json.loads((run_directory / "run.json").read_text())
@@ -269,4 +289,5 @@ def load_observations(run_directory):
         },
         memberships=[item for path in telemetry_paths for item in read_memberships(path)],
         run_directory=run_directory,
+        can_spread=run["end_reason"] == "drained" or check_spread(run_directory, run["faults"]),
     )

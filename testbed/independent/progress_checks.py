@@ -36,8 +36,13 @@ def check_no_node_stopped(observations):
 
 
 def check_every_delta_resolved(observations):
-    """Only a scout's own crash may leave one of its deltas without an outcome."""
+    """Only a scout's own crash may leave one of its deltas without an outcome.
+
+    If the replicas cannot spread, a delta that two of them have applied needs no acknowledgement.
+    """
     resolved = {record["delta"] for record in observations.select_events("ack", "refuse")}
+    if not observations.can_spread:
+        resolved |= {delta for delta, holders in observations.holders.items() if len(holders) > 1}
     restarts_s = find_last_restart_times(observations, {"crash", "wipe", "rollback", "destroy"})
     for submit in select_due_records(observations, "submit"):
         if submit["delta"] not in resolved and submit["t"] >= restarts_s.get(submit["node"], 0):

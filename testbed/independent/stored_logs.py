@@ -1,14 +1,18 @@
 """Reads the replicas' `log` tables, in the disk format of docs/replication.md."""
 
+import io
 import sqlite3
 import zlib
 from contextlib import closing
+from itertools import islice
 
 EPOCH_STRIDE = 1_000_000
 """A version is this times its epoch, plus the count of its tile's deltas."""
 _TERMS_PER_EPOCH = _SHARD_LIMIT = 2**16
 _TERM_OFFSET = 5
 """After the checksum and the header of the array."""
+_RESTORED_DELTA_HEADER = b"\x9b\x09"
+"""An array of eleven, and its tag. After the delta id, the eighth field is the first version."""
 _APPLIED_SHARD_RECORD = b"\x93\x00\xc2\xce\xff\xff\xff\xff"
 """MessagePack for term 0, no lost state and an applied index beyond any log."""
 
@@ -41,6 +45,25 @@ def read_delta_rows(path, delta):
     with open_read_only(path) as database:
         rows = database.execute(query, (encode_delta_id(delta),)).fetchall()
     return [(_get_shard(key), index, record) for key, index, record in rows]
+
+
+def read_original_versions(path, delta):
+    """Yield the version that each record which restores `delta` names as its first."""
+    prefix = _RESTORED_DELTA_HEADER + encode_delta_id(delta)
+    for *_, record in read_delta_rows(path, delta):
+        if fields := record.partition(prefix)[2]:
+            yield next(islice(_iterate_fields(fields), 7, None))
+
+
+def _iterate_fields(data):
+    """Yield the unsigned integers of MessagePack `data`, and the length of each byte string."""
+    stream = io.BytesIO(data)
+    while marker := stream.read(1):
+        is_bytes, value = marker in b"\xc4\xc5", marker[0]
+        if value >= 0x80:
+            value = int.from_bytes(stream.read(2 ** (value & 3)))
+        stream.seek(value * is_bytes, io.SEEK_CUR)
+        yield value
 
 
 def read_epochs(path):

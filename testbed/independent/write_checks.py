@@ -183,8 +183,8 @@ def check_rebase_base_current(observations):
 
 
 def check_base_age(observations):
-    """A restored delta needs an acknowledgement or a stored entry within the limit, unless a disk
-    that may have held that entry is lost.
+    """A restored delta needs an acknowledgement or a stored entry within the limit. If a disk that
+    may have held that entry is lost, the first version that its record names must be within it.
     """
 
     def get_age(entry):
@@ -205,7 +205,13 @@ def check_base_age(observations):
             is_valid = (
                 submit is None
                 or entry["delta"] in valid_deltas
-                or any(start_s >= submit["t"] for _, start_s, _ in disk_losses)
+                or (
+                    any(start_s >= submit["t"] for _, start_s, _ in disk_losses)
+                    and any(
+                        is_within_limit(submit | {"version": version})
+                        for version in observations.list_original_versions(entry["delta"])
+                    )
+                )
             )
         else:
             is_valid = is_within_limit(entry)

@@ -14,6 +14,7 @@ from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine
 
 _create_group, _propose_configuration = Group.__init__, Leader.propose_configuration
+_has_committed_entries = Election.has_committed_entries
 
 
 def resume_incarnation(self, host, log, now):
@@ -42,6 +43,16 @@ def confirm_by_any_incarnation(self, voter, index, min_round):
 
 def seal_too_early(self):
     return self._log.get_term(self._log.commit_index // 2), self._log.commit_index // 2
+
+
+def ignore_silent_member(self):
+    """Two restarted members elect the one with the longer log."""
+    log, in_sync = self._log, self._log.configuration.in_sync
+    log_ends = [vote.log_end for node_id, vote in self.votes.items() if node_id in in_sync]
+    is_longest = len(log_ends) == 2 and log.end == max(log_ends)
+    return _has_committed_entries(self) or (
+        is_longest and log.announced_commit[1] <= log.last_index
+    )
 
 
 PLANTS = {
@@ -110,6 +121,9 @@ SEAL_PLANTS = {
         lambda log: not log.configuration.allows_commits,
     ),
 }
+
+OLD_DISKS_PLANT = (Election, "has_committed_entries", ignore_silent_member)
+NO_SPREAD_PLANT = (WriteServer, "check_spread", lambda self, now: True)
 
 FORGETFUL_TABLET_PLANT = (witness._WitnessLog, "save_record", lambda self: None)
 """It needs a replica's rollback beside the tablet's restart, so `test_recovery.py` scripts it."""

@@ -11,7 +11,8 @@ from testbed.replication.clients import Writer, create_submit, create_withdrawal
 from testbed.replication.recoveries import create_recovery, send_recovery
 from testbed.replication.search import FaultSearch
 from tilemesh.evaluation.parallel import map_in_workers
-from tilemesh.protocol.messages import Status, Submit
+from tilemesh.protocol.messages import RestoredDelta, Status, Submit
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch, remove_epoch
 from tilemesh.replication.storage import archives, store
 
@@ -65,6 +66,7 @@ class RecoverySearch(FaultSearch):
         """By tile and version."""
         self.refusals = {}
         """By delta, the epoch of its refusal."""
+        self._recoveries = []
         self.lost_ids = set()
         """The deltas whose last copy was destroyed."""
         self.cluster._copies._has_delta = self._has_copy
@@ -84,6 +86,7 @@ class RecoverySearch(FaultSearch):
             self._recover_in_partition: 4,
             self._recover_concurrently: 2,
             self._destroy_and_recover: 1,
+            self._replay_recovery: 2,
             self._crash: 2,
             self._crash_at_sync: 2,
             self._pause: 1,
@@ -100,6 +103,7 @@ class RecoverySearch(FaultSearch):
         """Do what `tilemesh recover` does on a host that has `node_ids` and names all others."""
         gone_ids = self.cluster.replicas.keys() - set(node_ids)
         if recovery := create_recovery(self.cluster, gone_ids, shard):
+            self._recoveries.append(recovery)
             send_recovery(self.cluster, recovery)
 
     def _recover_in_partition(self, node_id):
@@ -152,6 +156,27 @@ class RecoverySearch(FaultSearch):
             if delta.submit.payload  # A withdrawal is no copy.
         }
 
+    def _has_lost_every_proof(self):
+        """`_check_progress` recovers such a shard."""
+        return False
+
+    def _replay_recovery(self, _):
+        """A recovery for an earlier boot reaches its survivor, which must ignore it."""
+        cluster = self.cluster
+        if not self._recoveries:
+            return False
+        recovery = self.random.choice(self._recoveries)
+        node_id, shard = recovery.report.sender.node_id, recovery.report.shard
+        if not cluster.replicas[node_id].service:
+            return False
+        cluster.crash_replica(node_id)
+        cluster.start_replica(node_id)
+        if group := cluster.get_group(node_id, shard):
+            term = group.log.term
+            cluster._deliver(TABLET_ID, node_id, recovery)
+            assert group.log.term == term, "a recovery has outlasted its boot"
+        return None
+
     def _check_progress(self):
         """Only a destruction, or the restart of a sole voter, may call for another recovery."""
         cluster = self.cluster
@@ -167,10 +192,17 @@ class RecoverySearch(FaultSearch):
             if (self.destroyed or has_lost_sole_voter) and cluster.find_leader(shard) is None:
                 survivor = max(groups.keys() & cluster.replicas, key=lambda n: groups[n].log.end)
                 self._force_recovery(survivor, shard, groups[survivor].log.epoch)
+        cluster.run_for(20)
         super()._check_progress()
         cluster.run_until(lambda: self._is_healthy() and not self._list_missing_ids(), 300, 2)
         self.counts["epochs"] = len({get_epoch(version) for _, version in self.acknowledged})
-        self.counts["restored"] = cluster.sum_counter("restored")
+        self.counts["restored"] = sum(  # A restart resets the replicas' counter.
+            isinstance(delta.submit, RestoredDelta)
+            for shard in self.shards
+            for delta in store.read_log(
+                cluster.replicas[cluster.find_leader(shard)].disk.database, shard
+            )
+        )
         self.counts["archives"] = sum(
             len(archives.list_archives(cluster.replicas[n].disk.database, 0))
             for n in self._list_live_ids()

@@ -100,7 +100,7 @@ class FaultSearch:
         cluster.cut_links.clear()
         cluster.loss = cluster.late = 0
         self._allow_spread()
-        if self.is_survivable:
+        if self.is_survivable and not self._has_lost_every_proof():
             self._check_progress()
         else:
             cluster.run_for(40)
@@ -112,6 +112,21 @@ class FaultSearch:
         self.counts["applied"] = len(cluster.merges)
         return self.counts
 
+    def _has_lost_every_proof(self):
+        """Return whether one of three members is destroyed, and both others restarted unsealed."""
+
+        def lacks_proof(groups):
+            newest = max((g.log.configuration for g in groups.values()), key=lambda c: c.version)
+            members = [v for v in newest.list_in_sync_voters() if v.node_id not in self.destroyed]
+            return (len(newest.in_sync), len(members), newest.sealed_end) == (3, 2, None) and all(
+                v.node_id in groups and groups[v.node_id].log.incarnation != v for v in members
+            )
+
+        self.cluster.run_for(20)
+        is_lost = any(map(lacks_proof, filter(None, map(self.cluster.list_groups, self.shards))))
+        self.counts["lost_proofs"] += is_lost
+        return is_lost
+
     def _allow_spread(self):
         """Acknowledgements need two survivors that have landed two floors apart."""
         if self.placement == "across_floors":
@@ -122,7 +137,6 @@ class FaultSearch:
 
     def _check_progress(self):
         cluster = self.cluster
-        cluster.run_for(20)
         cluster.run_until(self._is_healthy, 300, step_s=2)
         start_s = cluster.now
         cluster.run_until(
@@ -572,7 +586,41 @@ class SealSearch(ForkSearch):
         return self._finish_partition(set(members))
 
 
-SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch, ForkSearch, SealSearch)
+class OldDiskSearch(FaultSearch):
+    """Two members return with old disks, while the third is away for any time."""
+
+    def _get_fault_weights(self):
+        return {self._roll_back_two_members: 4, self._crash: 1, self._cut_links: 1}
+
+    def _roll_back_two_members(self, _):
+        cluster, choose = self.cluster, self.random
+        if self.unrecovered or not self._is_calm():
+            return False
+        configurations = list(map(cluster.get_configuration, self.shards))
+        third, *old_ids = choose.sample(configurations[0].members, 3)
+        if any(set(each.in_sync) != {third, *old_ids} for each in configurations):
+            return False
+        images = {n: cluster.replicas[n].disk.create_image() for n in old_ids}
+        cluster.run_for(choose.uniform(0.5, 6))
+        if (
+            not self._is_calm()
+            or list(map(cluster.get_configuration, self.shards)) != configurations
+        ):
+            return False
+        outage_s = choose.choice([2, 20, 60])
+        if choose.random() < 0.5:
+            cluster.crash_replica(third)
+            cluster.schedule(outage_s, self._restart, third)
+        else:
+            self._cut_links(third, outage_s)
+        for node_id, image in images.items():
+            self.unrecovered[node_id] = "rollback", cluster.now + outage_s
+            cluster.replace_disk(node_id, image)
+            self._restart_later(node_id)
+        return None
+
+
+SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch, ForkSearch, SealSearch, OldDiskSearch)
 
 
 def run_seeds(first_seed, seed_count, search_type=FaultSearch):

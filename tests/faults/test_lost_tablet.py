@@ -57,14 +57,15 @@ def test_recover_command_resumes_every_shard_without_the_tablet():
     assert verdict.counts["approved_recoveries"] > 0
 
 
-def classify_stalls(directory):
-    """Return, for each active shard that ends without a leader, whether it needed the tablet's
-    vote `REPAIR_S` after the tablet's destruction. A later fault excuses no stall.
+def count_shards_without_quorum(directory):
+    """Count the shards that needed the tablet's vote `REPAIR_S` after the tablet's destruction.
+
+    A later fault excuses no stall.
     """
     plan, faults = directory.read_plan(), directory.read_run().faults
     (loss_s,) = (f.at_s for f in faults if f.kind == "destroy" and "tablet" in f.nodes)
     unchanged_ids, intact_ids = set(), set()
-    copies, final_copies = defaultdict(list), defaultdict(list)
+    copies = defaultdict(list)
     for node_id in range(1, plan.replica_count + 1):
         name = plan.get_node_name(node_id)
         kinds = {f.kind for f in faults if name in f.nodes and f.at_s <= loss_s + REPAIR_S}
@@ -76,9 +77,6 @@ def classify_stalls(directory):
             intact_ids |= set() if "wipe" in kinds else {node_id}
             for shard, status in earlier[-1]["status"]["shards"].items():
                 copies[shard].append(status)
-        if not any(fault.kind == "destroy" and name in fault.nodes for fault in faults):
-            for shard, status in records[-1]["status"]["shards"].items():
-                final_copies[shard].append(status)
 
     def needs_tablet(statuses):
         voters = set(max(statuses, key=lambda status: status["configuration"])["voters"])
@@ -86,20 +84,16 @@ def classify_stalls(directory):
         has_quorum |= 2 * len(voters & intact_ids) > len(voters) + 1
         return TABLET_ID in voters and not has_quorum
 
-    return [
-        needs_tablet(copies[shard])
-        for shard, statuses in final_copies.items()
-        if not all(status["dormant"] for status in statuses)
-        and all(status["role"] != "leader" for status in statuses)
-    ]
+    return sum(map(needs_tablet, copies.values()))
 
 
 @pytest.mark.parametrize("seed", [910161, 7351604])
-def test_two_lost_disks_break_no_promise_and_writes_resume_if_the_tablet_returns(seed, tmp_path):
+def test_writes_resume_after_two_lost_disks_by_a_recovery_or_the_tablets_return(seed, tmp_path):
     case = create_case(seed)
-    violations = check_case(case, tmp_path).violations
-    assert [v for v in violations if not v.startswith("progress:")] == []
-    assert set(classify_stalls(RunDirectory(tmp_path))) == ({True} if violations else set())
+    verdict = check_case(dataclasses.replace(case, allows_recovery=True), tmp_path)
+    assert verdict.violations == []
+    stalled_count = count_shards_without_quorum(RunDirectory(tmp_path))
+    assert verdict.counts["approved_recoveries"] <= stalled_count
     outage = {"kind": "crash", "duration_s": 100}
     faults = [
         fault | outage if (fault["kind"], fault["target"]) == ("destroy", "tablet") else fault

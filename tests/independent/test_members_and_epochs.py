@@ -1,7 +1,10 @@
 """The checker counts only members as copies, excuses only recent work, and knows recoveries."""
 
 import json
+import sqlite3
+from contextlib import closing
 
+import msgspec
 import pytest
 
 from testbed.independent import check
@@ -13,8 +16,10 @@ from testbed.independent.examples import (
     create_submit,
 )
 from testbed.independent.observations import read_memberships
+from testbed.independent.stored_logs import read_original_versions
 from testbed.independent.violations import find_violations
-from testbed.independent.write_checks import check_refused_not_applied
+from testbed.independent.write_checks import check_base_age, check_refused_not_applied
+from tilemesh.protocol.messages import DeltaId, Quality, RestoredDelta
 
 EPOCH_START = 3_000_000
 
@@ -166,3 +171,38 @@ def test_check_detects_defect_after_a_recovery(name, plant_defect):
     run = RecoveredExample()
     plant_defect(run)
     assert f"check_{name}" in run.find_violations()
+
+
+@pytest.mark.parametrize(
+    ("original_version", "is_violation"), [(None, True), (2, True), (1, False)]
+)
+def test_disk_loss_excuses_no_restored_delta_that_was_stale(original_version, is_violation):
+    run = RecoveredExample()
+    restore_stale_delta(run)
+    run.add_fault("wipe", [REPLICAS[0]], 70, 71)
+    observations = run.create_observations()
+    observations.list_original_versions = lambda _: [original_version] * bool(original_version)
+    assert bool(list(check_base_age(observations))) == is_violation
+
+
+def test_first_version_of_a_restored_delta_is_read_from_its_record(tmp_path):
+    command = RestoredDelta(
+        DeltaId(4, 255, 300), 0, 2, Quality.GEOMETRY, 200, 2**31, bytes(300), b"b", 3_000_005
+    )
+    with closing(sqlite3.connect(tmp_path / "node.sqlite")) as database, database:
+        database.execute("CREATE TABLE log (shard, log_index, record)")
+        record = bytes(4) + msgspec.msgpack.encode((1, command))
+        database.execute("INSERT INTO log VALUES (0, 1, ?)", (record,))
+    assert list(read_original_versions(tmp_path / "node.sqlite", str(command.delta_id))) == [
+        3_000_005
+    ]
+
+
+@pytest.mark.parametrize("can_spread", [False, True])
+def test_applied_delta_may_lack_its_acknowledgement_only_without_a_spread(can_spread):
+    run = Example()
+    run.time_out()
+    del run.history["ack_c"]
+    observations = run.create_observations()
+    observations.can_spread = can_spread
+    assert ("check_every_delta_resolved" in find_violations(observations)) == can_spread

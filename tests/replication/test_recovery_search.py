@@ -6,6 +6,7 @@ from testbed.replication.recovery_search import RecoverySearch
 from tilemesh.replication.admission import writes
 from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.storage.tiles import TileStore
+from tilemesh.replication.wire import CopyReport
 
 
 @pytest.mark.parametrize("first_seed", [0, 4, 8])
@@ -20,6 +21,7 @@ def test_recoveries_lose_nothing_that_a_disk_holds(first_seed):
     [
         (Restorer, "poll", lambda self, now: None),
         (TileStore, "set_epoch", lambda self, tile, epoch: None),
+        (CopyReport, "state", property(lambda report: (report.sender.node_id, report.log_end[0]))),
         (writes, "replace_epoch", lambda version, epoch: version),
     ],
 )

@@ -2,11 +2,19 @@ import re
 
 import pytest
 
-from testbed.replication.mutations import HEALING_PLANTS, PLANTS, SEAL_PLANTS, SLOW_APPLY_PLANTS
+from testbed.replication.mutations import (
+    HEALING_PLANTS,
+    NO_SPREAD_PLANT,
+    OLD_DISKS_PLANT,
+    PLANTS,
+    SEAL_PLANTS,
+    SLOW_APPLY_PLANTS,
+)
 from testbed.replication.search import (
     FaultSearch,
     ForkSearch,
     HealingSearch,
+    OldDiskSearch,
     SealSearch,
     SlowApplySearch,
     run_seeds,
@@ -76,6 +84,22 @@ def test_search_catches_a_planted_acknowledgement_of_one_copy(name, monkeypatch)
 def test_moves_and_double_losses_break_no_promise_and_heal():
     counts = run_seeds(0, 16, HealingSearch)
     assert min(counts["destroy_two"], counts["destroy_and_restart"], counts["transfers"]) > 0
+
+
+def test_search_catches_an_acknowledgement_within_one_collapse(monkeypatch):
+    monkeypatch.setattr(*NO_SPREAD_PLANT)
+    with pytest.raises(AssertionError, match="within one collapse"):
+        run_seeds(0, 4, HealingSearch)
+
+
+def test_two_old_disks_break_no_promise():
+    assert run_seeds(0, 12, OldDiskSearch)["roll_back_two_members"] > 5
+
+
+def test_search_catches_an_election_without_the_third_member(monkeypatch):
+    monkeypatch.setattr(*OLD_DISKS_PLANT)
+    with pytest.raises(AssertionError, match=r"lacks a committed entry|diverged|backward"):
+        run_seeds(0, 12, OldDiskSearch)
 
 
 def test_no_partition_forks_a_shard():

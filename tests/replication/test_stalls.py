@@ -180,7 +180,7 @@ def test_copies_through_one_congested_radio_depose_no_leader(seed, bytes_per_s, 
 
 def test_congested_radio_exposes_a_leader_that_times_out_its_copies(monkeypatch):
     time_out_slow_copy(monkeypatch)
-    with pytest.raises(AssertionError, match=r"not reached within 220 s|sum_counter\('elections"):
+    with pytest.raises(AssertionError, match="not reached within 220 s"):
         test_copies_through_one_congested_radio_depose_no_leader(0, 600, 220)
 
 
