@@ -3,17 +3,25 @@ BIN := $(VENV)/bin
 LOWEST := $(VENV)/lowest
 INSTALLED := $(VENV)/.installed
 
-.PHONY: run test test-lowest lock
+.PHONY: run test lint pytest test-lowest lock
 
 run: $(INSTALLED)
 	$(BIN)/tilemesh run field-demo --output runs/field-demo-$$(date +%Y%m%d-%H%M%S)
 
-test: $(INSTALLED)
+# With `make --jobs`, the static checks run beside pytest.
+test: lint pytest
+
+lint: $(INSTALLED)
 	$(BIN)/ruff check .
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
-	$(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal
+
+# The kernels are compiled first, since every worker would otherwise compile them all. The workers
+# already fill the cores, so each gets only two for a mission of its own.
+pytest: $(INSTALLED)
+	$(BIN)/python -c 'from tilemesh.evaluation import precompilation as p; p.precompile_kernels()'
+	TILEMESH_WORKERS=2 $(BIN)/pytest --numprocesses logical --maxprocesses 32 --dist worksteal --durations 15
 
 # A short mission on the lowest versions that pyproject.toml declares.
 test-lowest: $(INSTALLED)
