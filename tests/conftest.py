@@ -1,3 +1,4 @@
+import os
 import signal
 
 import pytest
@@ -7,6 +8,36 @@ import pytest
 import tilemesh.cli  # noqa: F401
 
 pytest.register_assert_rewrite("testbed")
+
+LONG_TEST_PREFIXES = (
+    "tests/cli/test_hardware_driver.py",
+    "tests/faults/",
+    "tests/independent/test_real_processes.py",
+    "tests/missions/",
+    "tests/replication/test_search.py",
+    "tests/runtime/test_host_faults.py",
+    "tests/viewer/test_map_safety.py",
+)
+"""Tests that take up to two minutes each, and share no costly fixture."""
+
+
+def pytest_collection_modifyitems(items):
+    """Start each worker with long tests, so that none is left when the others have finished.
+
+    With `--dist worksteal`, each worker first gets one contiguous part of `items`.
+    """
+    worker_count = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+    long_items = [item for item in items if item.nodeid.startswith(LONG_TEST_PREFIXES)]
+    short_items = [item for item in items if not item.nodeid.startswith(LONG_TEST_PREFIXES)]
+    ordered_items = []
+    for index in range(worker_count):
+        part = long_items[index::worker_count]
+        short_count = max(
+            (len(items) - len(ordered_items)) // (worker_count - index) - len(part), 0
+        )
+        ordered_items += part + short_items[:short_count]
+        del short_items[:short_count]
+    items[:] = ordered_items
 
 
 @pytest.fixture(scope="session", autouse=True)

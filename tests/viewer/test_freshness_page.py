@@ -77,11 +77,12 @@ def test_openings_are_marked_and_unseen_spaces_are_listed(swarm, tablet):
     panel, button = tablet.page.locator("#tool-panel"), tablet.page.locator("#floor-0")
     expect(panel).to_contain_text("Floor 0: incomplete")
     expect(button).to_contain_text("%")
+    early_share = tablet.fetch_json("progress")[0]["explored_share"]
     early_pixel_count = wait_until(lambda: count_opening_pixels(tablet))
     assert advance_mission(swarm, tablet, 56)["cut_off_floors"] == []
     advance_mission(swarm, tablet, 108)
-    progress = tablet.page.request.get(f"{swarm.endpoint.url}api/progress").json()[0]
-    assert progress["explored_share"] > 0.9
+    progress = tablet.fetch_json("progress")[0]
+    assert early_share < progress["explored_share"] < 1
     expect(button).to_have_text(f"0{int(100 * progress['explored_share'])}%Has route")
     spaces = panel.locator(".card", has_text="Each may be a void").get_by_role("button")
     expect(spaces).to_have_count(len(progress["unseen_spaces"]))

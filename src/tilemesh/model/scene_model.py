@@ -64,7 +64,8 @@ WORKING_MEMORY_BYTES: Final = 250_000
 """The peak transient memory of any one call, except `extract_surface`, which no drone runs."""
 
 _MERGE_SETUP_OPERATIONS: Final = 70 * SITE_COUNT
-"""Calibrated by instruction count against the dense merge; see journal/apply-cost.md."""
+"""Calibrated by instruction count against the dense merge; see
+journal/replication/decisions/apply-cost.md."""
 _RETRACTION_CODING_OPERATIONS: Final = 80 * SITE_COUNT
 _RETRACTION_MERGE_OPERATIONS: Final = 60 * SITE_COUNT
 _GAP_REMOVAL_OPERATIONS: Final = 160 * SITE_COUNT

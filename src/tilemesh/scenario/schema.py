@@ -60,7 +60,7 @@ class BuildingSection(Section, frozen=True):
     collapse: Annotated[float, Meta(ge=0, le=0.8)] = 0.25
     textures: bool = False
     """Per-pixel colour and targets. Off by default, so that a scenario without the key keeps its
-    frames; set it to measure `time_to_detailed_s`. See journal/textures.md."""
+    frames; set it to measure `time_to_detailed_s`. See journal/world/decisions/textures.md."""
 
     # kind = "mesh" or "recording". None: declared by the file, or found from the geometry.
     path: str | tuple[str, ...] | None = None
@@ -112,7 +112,7 @@ class SwarmSection(Section, frozen=True):
     flight_time_s: PositiveSeconds | None = None
     """Time in the air, after which a drone stops moving and sensing. Off by default, so that a
     scenario without the key keeps its meaning; set it to size a swarm of real drones. See
-    journal/harder-physics.md."""
+    journal/measurement/decisions/harder-physics.md."""
 
     @property
     def is_exploring(self) -> bool:
@@ -157,7 +157,7 @@ class SensorSection(Section, frozen=True):
     pose_drift_m: Annotated[float, Meta(ge=0, le=1)] = 0
     """Sigma per square root of a second of a random walk in each scout's position estimate. Off
     by default, since the figures assume known poses; set it to model odometry without loop
-    closure. See journal/harder-physics.md."""
+    closure. See journal/measurement/decisions/harder-physics.md."""
     odometry: OdometryKind | None = None
     """What the nodes are told. None: see `Scenario.declared_odometry`."""
 
@@ -186,7 +186,8 @@ class RadioSection(Section, frozen=True):
     """Applies to the model "walls"."""
     shared_channel: bool = False
     """Frames contend for air time and collide. Off by default, so that a scenario without the key
-    keeps one budget per radio; set it to model real radios. See journal/shared-channel.md."""
+    keeps one budget per radio; set it to model real radios. See
+    journal/measurement/decisions/shared-channel.md."""
     channels: Annotated[int, Meta(ge=1, le=256)] = 1
     """Applies with `shared_channel`."""
     host_interval_ms: Annotated[float, Meta(ge=1, le=100)] = 20
@@ -206,11 +207,12 @@ class MergeSection(Section, frozen=True):
     max_base_age: Annotated[int, Meta(ge=0, le=255)] = 16
     send_redundant: bool = False
     """Scouts also submit evidence that is already mapped. Off by default, since that costs air
-    time for no better map; set it to test full radios. See journal/merge-rule.md."""
+    time for no better map; set it to test full radios. See
+    journal/model/decisions/merge-rule.md."""
     rule: str = "prior"
     base: Literal["fetched", "blank"] = "fetched"
     """With "blank", scouts train without the tile's values. It saves no bytes and enlarges
-    the views; set it only to compare. See journal/merge-rule.md."""
+    the views; set it only to compare. See journal/model/decisions/merge-rule.md."""
 
 
 class ModelSection(Section, frozen=True):
@@ -221,7 +223,8 @@ class ModelSection(Section, frozen=True):
 class ReplicationSection(Section, frozen=True):
     placement: Literal["across_floors", "same_floor"] = "across_floors"
     """With "same_floor", a shard's replicas are near its tiles, but the loss of that floor takes
-    all of them and the map is no faster; set it only to compare. See journal/tile-ownership.md."""
+    all of them and the map is no faster; set it only to compare. See
+    journal/replication/decisions/tile-ownership.md."""
 
 
 class Fault(Section, frozen=True):

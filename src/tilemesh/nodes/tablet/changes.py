@@ -1,7 +1,7 @@
 """Finds where mapped surface has disappeared or debris has appeared, from the tiles' cells.
 
 Mapping itself changes single cells at every edge, so only a compact area or a hole amid a slab
-counts as a change (journal/viewer-changes.md).
+counts as a change (journal/tablet/decisions/viewer-changes.md).
 """
 
 import math

@@ -1,1 +1,0 @@
-Moved to [journal/replication/decisions/apply-cost.md](replication/decisions/apply-cost.md).

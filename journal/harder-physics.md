@@ -1,1 +1,0 @@
-Moved to [journal/measurement/decisions/harder-physics.md](measurement/decisions/harder-physics.md).

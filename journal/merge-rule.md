@@ -1,1 +1,0 @@
-Moved to [journal/model/decisions/merge-rule.md](model/decisions/merge-rule.md).

@@ -1,1 +1,0 @@
-Moved to [journal/measurement/decisions/shared-channel.md](measurement/decisions/shared-channel.md).

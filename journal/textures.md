@@ -1,1 +1,0 @@
-Moved to [journal/world/decisions/textures.md](world/decisions/textures.md).

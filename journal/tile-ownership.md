@@ -1,1 +1,0 @@
-Moved to [journal/replication/decisions/tile-ownership.md](replication/decisions/tile-ownership.md).

@@ -1,1 +1,0 @@
-Moved to [journal/tablet/decisions/viewer-changes.md](tablet/decisions/viewer-changes.md).
