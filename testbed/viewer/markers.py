@@ -4,13 +4,13 @@ import shutil
 from contextlib import contextmanager
 
 import httpx
-import pytest
 
 from testbed.browser import TIMEOUT_S, is_serving, wait_until
 from testbed.nodes.swarm import Swarm
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
+from tilemesh.viewer.annotations import DATABASE_NAME
 from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.marker_exchange import exchange_writes, open_annotations
 from tilemesh.viewer.server import create_viewer_hook
 
 
@@ -20,9 +20,18 @@ class MarkerSwarm(Swarm):
     def __init__(self, path, *overrides):
         settings = "duration_s=900", "sensor.rate_hz=0.1", "swarm.drones=6", "swarm.replicas=5"
         super().__init__(path, *settings, *overrides)
-        directory = self.mission.directory.get_node_directory("tablet")
-        self.store = AnnotationStore(directory, self.plan.mission_id)
-        self.path = directory / DATABASE_NAME
+        self.path = self.mission.directory.get_node_directory("tablet") / DATABASE_NAME
+        self._stores = {}
+
+    @property
+    def operator_state(self):
+        return self.get_node(TABLET_ID).operator_state
+
+    @property
+    def store(self):
+        """That of the tablet's current boot."""
+        state = self.operator_state
+        return self._stores.setdefault(state, open_annotations(self.path.parent, state))
 
     def add_marker(self, text, key=None):
         return self.store.add_marker(self.now, 0, (4.0, 4.0, 0.0), "victim", text, key)
@@ -30,11 +39,7 @@ class MarkerSwarm(Swarm):
     def exchange_until(self, is_done, timeout_s=120):
         end_s = self.now + timeout_s
         while True:
-            backup = self.get_node(TABLET_ID).marker_backup
-            records, copied_records = backup.state
-            backup.stored_records = self.store.read_records()
-            self.store.merge_records([*records.values(), *backup.received_records], copied_records)
-            backup.merged_records = backup.received_records
+            exchange_writes(self.store, self.operator_state)
             if is_done():
                 return
             assert self.now < end_s
@@ -45,14 +50,19 @@ class MarkerSwarm(Swarm):
         self.exchange_until(lambda: self.now >= end_s)
 
     def wait_for_copies(self):
-        self.exchange_until(lambda: not self.store.read_marker_list().uncopied_ids)
+        def is_settled():
+            state = self.operator_state.client.state
+            is_numbered = all(marker.number for marker in self.store.read_markers())
+            return is_numbered and self.store.read_writes().keys() <= state.saved_ids
+
+        self.exchange_until(is_settled)
+        self.exchange_for(0)
 
     def replace_tablet_disk(self, earlier_path=None):
-        self.path.unlink()
+        self.path.unlink(missing_ok=True)
         if earlier_path:
             shutil.copy(earlier_path, self.path)
         self.restart_node(TABLET_ID, wipes_disk=True)
-        self.store.reserve_numbers(self.now)
 
 
 @contextmanager
@@ -66,26 +76,3 @@ def serve_tablet(swarm):
             yield client
     finally:
         stop_viewer(False)
-
-
-@pytest.fixture
-def stores(tmp_path):
-    """Two disks with marker 1. The first has restarted at 60 s since, and has edited it."""
-    for name in ("first", "second"):
-        (tmp_path / name).mkdir()
-    first, second = AnnotationStore(tmp_path / "first"), AnnotationStore(tmp_path / "second")
-    first.add_marker(30, 0, (1, 1, 0), "victim", "one person")
-    shutil.copy(first.directory / DATABASE_NAME, second.directory)
-    first.reserve_numbers(60)
-    first.update_marker(1, text="safe")
-    record_copies(first)
-    return first, second
-
-
-def record_copies(store):
-    store.merge_records([], frozenset(store.read_records().values()))
-
-
-def merge_stores(source, destination):
-    destination.merge_records(source.read_records().values(), frozenset())
-    return [marker.text for marker in destination.read_markers()]

@@ -45,7 +45,7 @@ def collect_texts(output, old, new):
     collect_markers([old.path, new.path], output.path)
     markers = open_markers(output).read_markers()
     assert len({marker.id for marker in markers}) == len(markers)
-    return sorted(marker.text for marker in markers)
+    return sorted(version.text for marker in markers for version in marker.list_versions())
 
 
 def start_tablets(old, new, is_backup):
@@ -63,7 +63,6 @@ def test_uncopied_edit_stays_unless_the_other_host_has_seen_it(hosts, is_backup,
     open_markers(old).update_marker(marker.id, text="old")
     if is_backup:
         copy_tablet(old, new)
-    open_markers(new).reserve_numbers(10)
     open_markers(new).update_marker(marker.id, text="new")
     if is_deleted:
         open_markers(new).delete_marker(marker.id)
@@ -71,17 +70,23 @@ def test_uncopied_edit_stays_unless_the_other_host_has_seen_it(hosts, is_backup,
 
 
 @pytest.mark.parametrize("is_backup", [False, True])
-def test_markers_of_an_earlier_release_are_not_merged_by_id(hosts, is_backup, monkeypatch):
+def test_markers_of_an_earlier_release_are_not_merged_by_id(hosts, is_backup):
     output, old, new = hosts
     start_tablets(old, new, is_backup)
-    for directory, text in ((old, "old"), (new, "new")):
+    for directory, t, text in ((old, 1, "old"), (new, 11, "new")):
         path = directory.path / "plan.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 3}))
-        with monkeypatch.context() as patch:
-            patch.setattr(annotations, "derive_key", lambda name: bytes(8))
-            open_markers(directory).add_marker(1, 0, (1, 1, 0), "victim", text)
-    open_markers(old).update_marker(1, text="old")
+        path = directory.get_node_directory("tablet") / annotations.DATABASE_NAME
+        with closing(sqlite3.connect(path)) as database:
+            database.executescript(f"""
+                CREATE TABLE markers (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER,
+                    x REAL, y REAL, z REAL, kind TEXT, text TEXT);
+                CREATE TABLE priority_region (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB);
+                INSERT INTO markers VALUES (1, {t}, 0, 1, 1, 0, 'victim', '{text}');
+                PRAGMA user_version = 1;
+            """)
     assert collect_texts(output, old, new) == ["new"] + ["old"] * (not is_backup)
+    assert len(open_markers(output).read_markers()) == 2 - is_backup
 
 
 def write_boot(directory, name, boot, totals):

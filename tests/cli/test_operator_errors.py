@@ -64,7 +64,7 @@ def test_interrupted_collect_leaves_no_run_that_lacks_markers(run_path, tmp_path
     sources = [shutil.copytree(run_path, tmp_path / name) for name in ("old", "new")]
     for source in sources:
         AnnotationStore(source / "nodes/tablet").add_marker(1, 0, (1, 1, 0), "victim", source.name)
-    monkeypatch.setattr(AnnotationStore, "merge_records", interrupt)
+    monkeypatch.setattr(AnnotationStore, "merge_writes", interrupt)
     with pytest.raises(KeyboardInterrupt):
         collect_hosts(sources, tmp_path / "run")
     assert not any((tmp_path / "run").iterdir())

@@ -48,7 +48,7 @@ def test_copy_replaces_the_hot_journal_of_an_earlier_copy_of_the_markers(tmp_pat
     markers.add_marker(1, 0, (1, 1, 0), "victim", "first")
     with closing(sqlite3.connect(source / ANNOTATIONS_NAME)) as database:
         database.execute("PRAGMA synchronous = OFF")  # The journal is then valid before the commit.
-        database.execute("DELETE FROM marker_records")
+        database.execute("DELETE FROM writes")
         copy_directory(source, tmp_path / "copy")
     markers.add_marker(2, 0, (2, 1, 0), "victim", "second")
     copy_directory(source, tmp_path / "copy")

@@ -10,10 +10,11 @@ from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.nodes.mesh_node import _DECODER
 from tilemesh.nodes.navigation.messages import Gossip
-from tilemesh.protocol.marker_messages import MarkerRecord, MarkerRequest, MarkerSummary
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import GroupMessage
+from tilemesh.replication.registers.messages import RegisterRequest
+from tilemesh.replication.registers.writes import Namespace, Write
 from tilemesh.replication.wire import encode_message
 
 MESSAGE_TYPES = typing.get_args(_DECODER.type)
@@ -52,26 +53,31 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
         "Opening.mask",
         *sector_tables,
     }
-    marker_fields = {"MarkerRecord.key", "MarkerRecord.data", "MarkerSummary.digest"}
-    marker_fields |= {"MarkerRequest.after_key", "MarkerSummary.after_key"}
+    marker_fields = {"Write.key", "Write.value", "RegisterReply.entries"}
     payloads = {"Submit.payload", "CodedView.data"}
     payloads |= {"RestoredDelta.payload", "RestoredDelta.base", "RestoredView.payload"}
     assert set(opaque) == {*payloads, *tables, *marker_fields}
     assert {opaque[name].max_length for name in payloads} == {MAX_PAYLOAD_BYTES}
-    assert opaque["MarkerRecord.data"].max_length == MAX_PAYLOAD_BYTES
-    assert {opaque[name].max_length for name in marker_fields - {"MarkerRecord.data"}} == {16}
+    assert opaque["Write.value"].max_length == MAX_PAYLOAD_BYTES
+    assert {opaque[name].max_length for name in marker_fields - {"Write.value"}} == {8, 17}
 
 
 def test_marker_record_from_a_scout_is_stored_nowhere(start_swarm):
     swarm = start_swarm()
     swarm.run_for(10)
-    scout_id, records = swarm.scout_ids[0], (MarkerRecord(b"scout", 1, b"pixels"),)
-    swarm.inject(scout_id, TABLET_ID, MarkerSummary(b"", b"", records))
-    swarm.inject(scout_id, 1, MarkerRequest(records, None))
-    swarm.inject(TABLET_ID, 1, MarkerRequest((MarkerRecord(b"tablet", 1, b"victim"),), None))
-    backup = swarm.get_node(TABLET_ID).marker_backup
-    swarm.wait_until(lambda: backup.state.copied_records)
-    assert list(backup.state.records) == [b"tablet"]
+    client, holder = (
+        swarm.get_node(TABLET_ID).operator_state.client,
+        swarm.get_node(1)._service._holder,
+    )
+    keys = {}
+    for source in (swarm.scout_ids[0], TABLET_ID):
+        keys[source] = Namespace.MARKER.create_key(bytes([source]))
+        writes = (Write(keys[source], (), b"pixels"),)
+        swarm.inject(
+            source, 1, RegisterRequest(0, client.configurations, holder._incarnation, writes=writes)
+        )
+    swarm.wait_until(lambda: client.state.saved_ids)
+    assert [write.key for write in client.state.writes.values()] == [keys[TABLET_ID]]
 
 
 def test_frame_as_a_payload_is_neither_applied_nor_stored(start_swarm):

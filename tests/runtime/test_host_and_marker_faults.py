@@ -1,7 +1,7 @@
 """Markers and mission time across replaced disks and wrong clocks."""
 
 import time
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 
@@ -15,7 +15,6 @@ from tilemesh.runtime.deployment.deployment import read_config
 from tilemesh.runtime.deployment.shared_clock import SharedClock
 from tilemesh.runtime.processes.clock import WallClock
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.viewer.annotations import AnnotationStore, UnknownMarkerError
 
 
 def mark_known_bug(reason):
@@ -24,8 +23,9 @@ def mark_known_bug(reason):
 
 def test_markers_outlast_replicas_that_are_wiped_one_by_one(tmp_path):
     with closing(MarkerSwarm(tmp_path / "run", "swarm.replicas=3")) as swarm:
-        marker = swarm.add_marker("trapped")
+        swarm.add_marker("trapped")
         swarm.wait_for_copies()
+        (marker,) = swarm.store.read_markers()
         swarm.exchange_for(20)
         for node_id in (1, 2, 3):
             swarm.restart_node(node_id, wipes_disk=True)
@@ -63,7 +63,6 @@ def test_tablet_runs_to_the_end_after_its_reset_clock_is_corrected(directory):  
 
 
 def test_replacement_with_a_slow_clock_boots_at_the_time_of_the_others(tmp_path):
-    """The tablet reserves its marker ids by the mission time of its boot."""
     with closing(Hosts(tmp_path)) as hosts:
         for index in range(3):
             hosts.start_host(index)
@@ -99,8 +98,9 @@ def test_host_whose_clock_is_past_the_end_joins_a_running_mission(tmp_path, inde
 
 def test_confirmed_deletion_on_a_wiped_tablet_is_not_undone(tmp_path):
     with closing(MarkerSwarm(tmp_path / "run")) as swarm:
-        marker = swarm.add_marker("false alarm")
+        swarm.add_marker("false alarm")
         swarm.wait_for_copies()
+        (marker,) = swarm.store.read_markers()
         swarm.replace_tablet_disk()
         swarm.accept_delivery = lambda envelope: False
         with serve_tablet(swarm) as client:
@@ -118,17 +118,8 @@ def test_text_that_a_retry_saved_on_a_wiped_tablet_is_kept(tmp_path):
         swarm.replace_tablet_disk()
         saved = swarm.add_marker("one adult and a child", "draft")
         swarm.exchange_for(30)
-        assert saved.text in [marker.text for marker in swarm.store.read_markers()]
-
-
-def test_deleted_marker_is_reported_as_missing_after_a_restart(tmp_path):
-    store, exists = AnnotationStore(tmp_path), None
-    marker = store.add_marker(1.0, 0, (1.0, 1.0, 0.0), "victim", "first")
-    store.delete_marker(marker.id)
-    store.reserve_numbers(10.0)
-    with suppress(UnknownMarkerError):
-        exists = store.update_marker(marker.id, text="second")
-    assert exists is False
+        (marker,) = swarm.store.read_markers()
+        assert saved.text in [version.text for version in marker.list_versions()]
 
 
 def test_pause_counts_as_mission_time_after_a_restart_with_a_reset_clock(directory):  # noqa: F811

@@ -4,14 +4,18 @@ import sqlite3
 import struct
 import zipfile
 from contextlib import closing
+from types import SimpleNamespace
+from unittest.mock import ANY
 
 import pytest
+import yaml
 
 from testbed.viewer.clients import MARKER, ORIGIN, create_client
 from tilemesh.viewer import annotations
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, create_endpoint, open_listener
+from tilemesh.viewer.exports import export_map
 
 VERSION_1_ANNOTATIONS = """
 CREATE TABLE markers (id INTEGER PRIMARY KEY AUTOINCREMENT, t REAL, floor INTEGER,
@@ -97,7 +101,9 @@ def test_move_keeps_the_kind_and_the_text(client):
         assert client.put("/api/markers/1", json=move).status_code == 400
     move = {"floor": 1, "position": [7, 8, 3]}
     assert client.put("/api/markers/1", json=move).status_code == 204
-    assert client.get("/api/markers").json() == [{**marker, **move, "revision": 2}]
+    assert client.get("/api/markers").json() == [
+        {**marker, **move, "revision": 2, "written_at": ANY}
+    ]
 
 
 def test_annotations_of_format_version_1_are_read_and_then_migrated(run_directory, client):
@@ -106,6 +112,8 @@ def test_annotations_of_format_version_1_are_read_and_then_migrated(run_director
         database.executescript(VERSION_1_ANNOTATIONS)
     released_bytes = path.read_bytes()
     markers = [{**MARKER, "text": "助け", "id": 2, "t": 30, "revision": 1}]
+    markers[0] |= {"number": 2, "author": "", "created_at": None, "written_at": None}
+    markers[0] |= {"conflicts": [], "is_saved": True}
     assert client.get("/api/markers").json() == markers
     assert path.read_bytes() == released_bytes
     markers.append(client.post("/api/markers", json=MARKER).json())
@@ -258,3 +266,44 @@ def test_address_other_than_loopback_gets_a_token(monkeypatch):
 def test_port_in_use_is_reported():
     with open_listener("127.0.0.1", 0) as listener, pytest.raises(ValueError, match="in use"):
         create_endpoint(port=listener.getsockname()[1])
+
+
+def test_resumed_server_waits_for_its_node(run_directory):
+    client = create_client(run_directory, clock=(clock := LiveClock()))
+    assert client.get("/api/status").status_code == 200
+    clock._resumed_s = float("inf")  # It stays within the delay on a slow machine too.
+    assert client.get("/api/status").status_code == 503
+    assert client.get("/api/status?accepts_rollback=true").json()["may_lack_markers"]
+
+
+def test_height_that_no_export_can_hold_is_refused(run_directory):
+    client, marker = create_client(run_directory), {"floor": 0, "position": [4, 4, 1e39]}
+    assert client.post("/api/markers", json=marker).status_code == 422
+    assert client.put("/api/markers/1", json=marker).status_code == 422
+
+
+def test_marker_names_its_author_and_the_utc_time(client, monkeypatch):
+    monkeypatch.setattr(annotations, "time", SimpleNamespace(time=lambda: 1_700_000_000.5))
+    marker = client.post("/api/markers", json=MARKER).json()
+    assert (marker["author"], marker["created_at"]) == ("tablet", "2023-11-14T22:13:20Z")
+    monkeypatch.setattr(annotations, "time", SimpleNamespace(time=lambda: 1_700_000_060.5))
+    client.put("/api/markers/1", json={"author": "Team 2"})
+    changes = {"author": "Team 2", "written_at": "2023-11-14T22:14:20Z"}
+    assert client.get("/api/markers").json()[0].items() >= changes.items()
+    assert client.get("/api/markers").json()[0]["created_at"] == marker["created_at"]
+
+
+def test_routes_and_exports_have_every_version_of_a_marker(run_directory, client, tmp_path):
+    hazard = MARKER | {"kind": "hazard", "position": [4, 4, 0]}
+    client.post("/api/markers", json=hazard)
+    other = annotations.AnnotationStore(tmp_path)
+    other.merge_writes((store := client.app.state.tablet_map.annotations).read_writes().values())
+    other.update_marker(1, position=(10, 4, 0))
+    store.update_marker(1, position=(4, 8, 0))
+    store.merge_writes(other.read_writes().values())
+    for x, y in ((10, 4), (4, 8)):
+        assert client.get(f"/api/route?floor=0&x={x}&y={y}").json()["hazards"] == [1]
+    export_map(run_directory, tmp_path / "map.yaml", None, floor=0)
+    exported = yaml.safe_load((tmp_path / "map.yaml").read_text())["markers"]
+    assert sorted(marker["position"] for marker in exported) == [[4, 8, 0], [10, 4, 0]]
+    assert client.get("/api/exports/map.pdf").is_success

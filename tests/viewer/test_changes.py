@@ -1,3 +1,4 @@
+import random
 from types import SimpleNamespace
 
 import pytest
@@ -6,6 +7,7 @@ from testbed.viewer.change_logs import LAYOUT, create_log
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.protocol.geometry import CELL_OCCUPIED
+from tilemesh.replication.registers.writes import Registers, Writer
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change, ChangeLog
 
@@ -117,8 +119,9 @@ def test_records_restore_the_changes_that_still_hold(monkeypatch, is_repaired):
     for view in views:
         backup.record_cells(view.t, view.tile, view.data)
     backup.poll(b"")
-    wiped_backup.merge_records(backup.records.values())
-    assert wiped_backup.records == backup.records
+    backup.write_registers(registers := Registers(), Writer(random.Random(0)))
+    wiped_backup.read_registers(registers)
+    assert wiped_backup.changed_cells == backup.changed_cells
     fetched_views = [view._replace(t=60) for view in (views[:2] if is_repaired else views[2:])]
     wiped_log = ChangeLog(SimpleNamespace(layout=LAYOUT, list_views=lambda _: fetched_views))
     status = SwarmStatus(60, [], [], [], changed_cells=wiped_backup.changed_cells)

@@ -1,7 +1,6 @@
 """Every export says what it may lack, and how its coordinates relate to those of the input."""
 
 import json
-import math
 import re
 import sqlite3
 import struct
@@ -19,7 +18,7 @@ from testbed.viewer.freshness import restart_out_of_range, send_request
 from testbed.viewer.markers import MarkerSwarm
 from tilemesh.graphics.pictures import aim_camera
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.viewer.archive import MapArchive, find_tablet_directory
+from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.exports import export_map, export_picture, write_export
 from tilemesh.viewer.exports.content import ExportContent
@@ -137,22 +136,6 @@ def test_pin_of_a_marker_with_any_stored_height_is_within_the_map(run_directory,
     assert max(max(document["accessors"][index]["max"]) for index in positions) < 30
 
 
-def test_wait_for_markers_ends_at_its_deadline_without_a_further_status(tmp_path):
-    def read_status():
-        with closing(MapArchive(swarm.path.parent)) as archive:
-            return archive.read_snapshot().status
-
-    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
-        swarm.add_marker("trapped")
-        swarm.wait_for_copies()
-        swarm.restart_node(TABLET_ID)
-        swarm.exchange_until(lambda: swarm.now < read_status().marker_deadline_s < math.inf)
-        swarm.simulator.kill_node(TABLET_ID)
-        assert send_request(swarm, "status?accepts_rollback=true").json()["may_lack_markers"]
-        swarm.run_for(30)
-        assert not send_request(swarm, "status?accepts_rollback=true").json()["may_lack_markers"]
-
-
 @pytest.mark.parametrize("is_newest", [False, True])
 def test_export_says_that_a_view_is_damaged(run_directory, tmp_path, is_newest):
     def is_flagged(at_s):
@@ -177,9 +160,10 @@ def test_tablet_that_cannot_store_its_restart_says_what_it_may_lack(run_director
     clock.set_time(210)
     client = create_client(run_directory, clock=clock)
     for query in ("accepts_rollback=true", "at_s=50"):
-        assert client.get(f"/api/status?{query}").json()["may_lack_markers"] == has_restarted
+        assert client.get(f"/api/status?{query}").json()["may_lack_markers"]
     data = client.get("/api/exports/map.las?accepts_rollback=true").content
-    assert (b"may_lack_markers" in data) == (b"may_lack_updates" in data) == has_restarted
+    assert b"may_lack_markers" in data  # It cannot store another tablet's markers either.
+    assert (b"may_lack_updates" in data) == has_restarted
 
 
 def test_flown_disk_without_telemetry_is_no_launch_disk(run_directory, tmp_path):

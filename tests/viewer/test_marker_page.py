@@ -1,12 +1,18 @@
 """Nothing that the operator enters on the page is lost."""
 
 import copy
+import re
 import time
+from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import wait_until
+from tilemesh.replication.registers.client import ClientState
+from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.endpoint import create_endpoint
+from tilemesh.viewer.server import start_live_viewer
 
 
 @pytest.fixture
@@ -366,13 +372,127 @@ def test_draft_keeps_its_content_after_a_conflict_with_an_older_revision(tablet)
         route.fulfill(**{"status": 204} if len(requests) > 1 else {"status": 409, "json": old})
 
     tablet.page.route("**/api/markers/1?*", answer_request)
-    tablet.page.evaluate(
+    message = tablet.page.evaluate(
         """async (base) => {
             const { createDraft, submitDraft } = await import("/js/drafts.js");
-            await submitDraft({ ...createDraft(base), text: `${base.text} Bring a saw.` });
+            const draft = { ...createDraft(base), text: `${base.text} Bring a saw.` };
+            const message = await submitDraft(draft).catch((error) => error.message);
+            await submitDraft(draft);
+            return message;
         }""",
         base,
     )
+    assert '"Nobody found.". Save again' in message
     assert [(r["revision"], r["kind"], r["text"]) for r in requests] == [
         (revision, "victim", "Three trapped. Bring a saw.") for revision in (2, 1)
     ]
+
+
+def test_deletion_does_not_remove_a_change_that_the_editor_has_not_shown(tablet):
+    type_note(tablet, "empty car", (4, 4, 0))
+    tablet.press_button("Note", group="floor 0")
+    save_note(tablet)
+    tablet.page.locator(".row").tap()
+    (marker,) = tablet.fetch_json("markers")
+    change = {"floor": 0, "position": [7, 8, 0], "kind": "victim", "text": "driver inside"}
+    tablet.context.request.put(f"{tablet.url}api/markers/{marker['id']}", data=change)
+    expect(tablet.page.locator(".row")).to_contain_text("driver inside")
+    tablet.page.on("dialog", lambda dialog: dialog.accept())
+    tablet.press_button("Delete")
+    expect(tablet.page.locator(".problem")).to_contain_text("They made it a victim")
+    expect(tablet.page.locator("textarea")).to_have_value("driver inside")
+    assert list_texts(tablet) == ["driver inside"]
+    tablet.press_button("Delete")
+    expect(tablet.page.locator(".row")).to_have_count(0)
+    assert list_texts(tablet) == []
+
+
+def test_victim_without_a_note_stays_a_draft_when_another_marker_is_opened(tablet):
+    type_note(tablet, "other", (4, 4, 0))
+    save_note(tablet)
+    tablet.tap_position((12, 4, 0))
+    expect(tablet.page.locator("#unsaved")).to_have_text("1 marker not saved")
+    for name in ("Inspect", "Markers"):
+        tablet.press_button(name)
+    tablet.page.locator(".row", has_text="other").tap()
+    tablet.page.locator(".draft").tap(position={"x": 20, "y": 20})  # No double tap.
+    save_note(tablet)
+    assert list_texts(tablet) == ["other", ""]
+
+
+def test_tap_on_a_marker_opens_it(tablet):
+    tablet.tap_position((4, 4, 0))
+    tablet.page.get_by_label("Author").fill("Team 2")
+    type_note(tablet, "trapped")
+    save_note(tablet)
+    expect(tablet.page.locator(".row")).to_contain_text(re.compile(r"Team 2, [-\d :]+ UTC"))
+    tablet.tap_position((4.1, 4, 0))
+    expect(tablet.page.locator("textarea")).to_have_value("trapped")
+    expect(tablet.page.locator("#unsaved")).to_be_empty()
+
+
+@pytest.fixture
+def node(run_directory, open_page):
+    """A live page whose writes a quorum confirms only when the test calls `confirm_writes`."""
+
+    def confirm_writes():
+        writes = store.read_writes()
+        state.client.state = ClientState({}, frozenset(writes), 0.0)
+
+    client = SimpleNamespace(state=ClientState({}, frozenset(), 0.0))
+    state = SimpleNamespace(client=client, mission_id=None, boot_id=1)
+    store, endpoint = AnnotationStore(run_directory / "nodes/tablet"), create_endpoint()
+    arguments = store.directory, print, lambda: 0.0, endpoint.host, endpoint.port
+    viewer = start_live_viewer(*arguments, operator_state=state)
+    try:
+        tablet = open_page(endpoint.url)
+        tablet.press_button("Markers")
+        yield SimpleNamespace(tablet=tablet, store=store, confirm_writes=confirm_writes)
+    finally:
+        viewer.stop()
+
+
+def test_pending_write_keeps_its_draft_and_is_repeated_after_a_wipe(node):
+    tablet, unsaved = node.tablet, node.tablet.page.locator("#unsaved")
+    path = node.store.directory / "annotations.sqlite"
+    for text, position in (("trapped", (4, 4, 0)), ("trapped, calm", None), (None, None)):
+        earlier_data = wait_until(lambda: path.exists() and path.read_bytes())
+        if not position:
+            tablet.page.locator(".row").tap()
+        if text:
+            type_note(tablet, text, position)
+            save_note(tablet)
+            expect(tablet.page.locator(".row")).to_contain_text("pending, not on the drones")
+        else:
+            tablet.page.on("dialog", lambda dialog: dialog.accept())
+            tablet.press_button("Delete")
+            expect(tablet.page.locator(".draft")).to_contain_text("Pending deletion")
+        tablet.load_page()
+        expect(unsaved).to_have_text("1 marker pending")
+        path.with_suffix(".old").write_bytes(earlier_data)
+        path.with_suffix(".old").replace(path)
+        wait_until(lambda expected=[text] * bool(text): list_texts(tablet) == expected)
+        expect(unsaved).to_have_text("1 marker pending")
+        node.confirm_writes()
+        expect(unsaved).to_be_empty()
+    assert tablet.read_state("state.error") is None
+
+
+def test_concurrent_versions_are_shown_with_their_authors_and_resolved(node, tmp_path):
+    tablet, other = node.tablet, AnnotationStore(tmp_path)
+    marker = node.store.add_marker(1, 0, (4, 4, 0), "victim", "knocking")
+    other.merge_writes(node.store.read_writes().values())
+    node.store.update_marker(marker.id, text="two adults", author="North")
+    other.update_marker(marker.id, text="a child", position=(12, 4, 0), author="South")
+    node.store.merge_writes(other.read_writes().values())
+    expect(tablet.page.locator("#notices")).to_contain_text("Conflicting edits of 1 marker")
+    tablet.tap_position((12, 4, 0))
+    text = tablet.page.locator("textarea").input_value()
+    assert sorted(text.splitlines()) == ["a child", "two adults"]
+    expect(tablet.page.locator(".card", has_text="North")).to_contain_text("two adults")
+    tablet.page.locator(".card", has_text="South").get_by_role("button").tap()
+    type_note(tablet, "two adults and a child")
+    save_note(tablet)
+    (resolved,) = node.store.read_markers()
+    assert (resolved.text, resolved.position[0]) == ("two adults and a child", 12)
+    assert not resolved.conflicts

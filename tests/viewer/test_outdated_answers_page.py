@@ -124,8 +124,7 @@ def test_unlisted_region_is_not_called_healed_before_a_tile_is_current(
 def test_edit_of_a_marker_that_a_wipe_has_taken_can_be_saved_as_new(open_page, live_url):
     tablet = open_page(live_url)
     status = override_status(tablet)
-    status["markers"] = [HAZARD | {"id": 99, "revision": 1}]
-    tablet.page.route("**/markers/99*", lambda r: r.fulfill(status=503, json={"detail": "unknown"}))
+    status["markers"] = [HAZARD | {"id": 99, "number": 99, "revision": 1}]
     tablet.press_button("Markers")
     tablet.page.get_by_role("button", name="Hazard 99").tap()
     tablet.page.get_by_label("Note", exact=True).fill("gas leak")

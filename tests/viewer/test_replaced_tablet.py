@@ -14,7 +14,6 @@ from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_files import open_node_disk
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.options import DEFAULT_OPTIONS
-from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import create_viewer_hook
 
@@ -45,6 +44,5 @@ def test_only_the_launch_disk_at_the_launch_is_a_first_boot(tmp_path, has_launch
         wait_until(lambda: len(times_s) > call_count + 1)
         stop_viewer(False)
         is_resyncing = TabletStore(disk.database).read_status().resync_deadline_s > now
-    marker = AnnotationStore(directory).add_marker(now, 0, (1, 1, 0), "victim", "")
     is_first_boot = has_launch_disk and now < 1
-    assert (marker.id == 1, marker.revision == 1, not is_resyncing) == (is_first_boot,) * 3
+    assert (not tablet.operator_state.is_fetching, not is_resyncing) == (is_first_boot,) * 2

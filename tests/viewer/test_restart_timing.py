@@ -1,4 +1,4 @@
-"""Marker numbers and resyncs under unusual clocks, and the floor of a tap in 3D."""
+"""Resyncs under unusual clocks, and the floor of a tap in 3D."""
 
 from contextlib import closing
 
@@ -11,11 +11,11 @@ from testbed.viewer.markers import MarkerSwarm
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.registers.writes import Namespace
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_files import open_node_disk
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.options import DEFAULT_OPTIONS
-from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
 
 
 @pytest.fixture
@@ -32,25 +32,6 @@ def start_tablet(tmp_path):
     mission.create_directory()
     with closing(open_node_disk(mission.directory, plan, TABLET_ID, use_fsync=False)) as disk:
         yield create_tablet
-
-
-@pytest.mark.parametrize("restarts_before_launch", [False, True])
-def test_rollback_reuses_no_marker_number(start_tablet, tmp_path, restarts_before_launch):
-    tablet, _ = start_tablet(0.0)
-    tablet.poll(0.0)
-    if restarts_before_launch:
-        tablet, _ = start_tablet(0.0)
-    store, path = AnnotationStore(tmp_path), tmp_path / DATABASE_NAME
-    store.reserve_numbers(tablet.marker_backup.reserved_s)
-    store.add_marker(20, 0, (1, 1, 0), "note", "")
-    old_data = path.read_bytes()
-    victim = store.add_marker(30, 0, (1, 1, 0), "victim", "")
-    path.write_bytes(old_data)
-    store = AnnotationStore(tmp_path)
-    store.reserve_numbers(start_tablet(60.0)[0].marker_backup.reserved_s)
-    hazard = store.add_marker(61, 0, (1, 1, 0), "hazard", "")
-    assert hazard.id != victim.id
-    assert hazard.revision > victim.revision
 
 
 @pytest.mark.parametrize("boot_s", [100.0, 20.0], ids=["correct_clock", "slow_clock"])
@@ -72,7 +53,7 @@ def test_long_pause_begins_a_resync_since_another_host_may_have_served(start_tab
     status = TabletStore(database).read_status()
     is_resyncing = status.resync_deadline_s > status.t, bool(status.unverified_tiles)
     assert is_resyncing == (pause_s > 5,) * 2
-    assert tablet.marker_backup.reserved_s == (status.t if pause_s > 5 else 0)
+    assert tablet.operator_state.is_fetching == (pause_s > 5)
 
 
 @pytest.mark.xfail(
@@ -106,10 +87,13 @@ def test_tap_in_3d_on_the_deck_above_is_on_that_floor(open_page, live_url, is_is
 
 def test_warning_outlasts_an_interrupted_read_of_the_markers(tmp_path):
     with closing(MarkerSwarm(tmp_path / "run")) as swarm:
-        expected = [swarm.add_marker("live cable " * 20) for _ in range(40)]
+        for _ in range(40):
+            swarm.add_marker("live cable " * 20)
         swarm.wait_for_copies()
+        expected = swarm.store.read_markers()
         swarm.replace_tablet_disk()
-        swarm.wait_until(lambda: swarm.get_node(TABLET_ID).marker_backup.state.records)
+        registers = swarm.operator_state.client.registers
+        swarm.wait_until(lambda: registers.list_keys(Namespace.MARKER))
         swarm.accept_delivery = lambda envelope: envelope.destination != TABLET_ID
         swarm.exchange_for(40)
         assert 0 < len(swarm.store.read_markers()) < len(expected)

@@ -57,7 +57,7 @@ def test_mission_time_that_stands_still_is_no_sign_of_life(run_directory):
             super().__init__(Mock(stdin=Mock(write=lines.append)))
 
     times_s, lines = [5.0], []
-    tablet = Mock(marker_backup=None, get_storage_failure=lambda: None)
+    tablet = Mock(operator_state=None, get_storage_failure=lambda: None)
     with patch.object(subprocess, "Popen", FakeServer):
         hook = server.create_viewer_hook(create_endpoint())
         stop_viewer = hook(tablet, find_tablet_directory(run_directory), get_time)

@@ -18,7 +18,7 @@ ROUTE_QUERY = "route?floor=0&x=4&y=4"
 
 
 def list_holder_ids(swarm):
-    return set(swarm.get_node(TABLET_ID).marker_backup._holders)
+    return set(swarm.operator_state.client.configurations[-1].members)
 
 
 def silence_replicas(swarm, node_ids):
@@ -50,15 +50,14 @@ def test_holder_with_an_old_set_does_not_end_the_warning(tmp_path):
 @pytest.mark.parametrize("marker_count", [0, 1])
 def test_warning_ends_although_two_replicas_are_destroyed(tmp_path, marker_count):
     with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        swarm.exchange_for(15)
         expected = [swarm.add_marker("trapped") for _ in range(marker_count)]
         swarm.wait_for_copies()
-        swarm.store.reserve_numbers(1)  # It creates the file.
         for node_id in (1, 2):
             swarm.simulator.kill_node(node_id)
         swarm.replace_tablet_disk()
         swarm.exchange_until(lambda: not read_status(swarm)["may_lack_markers"], timeout_s=30)
         assert swarm.store.read_markers() == expected
-        assert bool(list_holder_ids(swarm)) == bool(expected)
 
 
 def test_marker_on_fewer_replicas_than_a_restart_may_miss_counts_as_uncopied(tmp_path):
@@ -80,8 +79,9 @@ def test_warning_lasts_until_the_fetched_markers_are_stored(tmp_path):
 
 def test_tablet_without_a_page_stores_the_fetched_markers(tmp_path):
     with closing(MarkerSwarm(tmp_path / "run")) as swarm:
-        marker = swarm.add_marker("trapped")
+        swarm.add_marker("trapped")
         swarm.wait_for_copies()
+        (marker,) = swarm.store.read_markers()
         swarm.replace_tablet_disk()
         stop_exchange = start_marker_exchange(swarm.get_node(TABLET_ID), swarm.path.parent, float)
         swarm.run_for(20)

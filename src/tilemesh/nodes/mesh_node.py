@@ -22,10 +22,10 @@ from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
-from tilemesh.protocol.marker_messages import MarkerRequest, MarkerSummary
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Send, SendReport
+from tilemesh.replication.registers.messages import REGISTER_MESSAGE_TYPES
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import MESSAGE_TYPES, encode_message
 
@@ -43,8 +43,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             *NAVIGATION_MESSAGE_TYPES,
             PriorityRegion,
             TaskStatus,
-            MarkerRequest,
-            MarkerSummary,
+            *REGISTER_MESSAGE_TYPES,
         ),
     )
 )

@@ -18,12 +18,10 @@ from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
-from tilemesh.protocol.marker_messages import MarkerRequest
 from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.marker_copies import MarkerCopies
 from tilemesh.replication.raft.log import DivergedLogError
 from tilemesh.replication.raft.messages import (
     Append,
@@ -34,6 +32,8 @@ from tilemesh.replication.raft.messages import (
     TransferLeadership,
     VoteRequest,
 )
+from tilemesh.replication.registers.holder import Holder
+from tilemesh.replication.registers.messages import RegisterRequest
 from tilemesh.replication.sharding.gap_repair import LogRepairedError
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, estimate_distance, rank_leaders
 from tilemesh.replication.sharding.shard import ClientMessage, Shard
@@ -94,7 +94,7 @@ class ReplicationService:
         self._context = ReplicaContext(node_id, plan, platform, mesh)
         self._platform = platform
         self._model = model
-        self._markers = MarkerCopies(self._context)
+        self._holder = Holder(self._context, now)
         self._tiles = TileStore(plan, platform, model)
         self._scrubber = Scrubber(self._context, now)
         self._shards: dict[int, Shard] = {}
@@ -125,8 +125,8 @@ class ReplicationService:
                 self._handle_request(now, source, message)
             elif source <= self._context.replica_count and isinstance(message, GroupMessage):
                 self._handle_peer_message(now, source, message)
-            elif source == TABLET_ID and isinstance(message, MarkerRequest):
-                self._markers.handle_request(message, can_store=self._can_store(now))
+            elif isinstance(message, RegisterRequest):
+                self._holder.handle_request(now, source, message, can_store=self._can_store(now))
             elif isinstance(message, RestoreRequest | RestoreReply):
                 if source <= self._context.replica_count and message.shard in self._shards:
                     shard = self._touched_shards[message.shard] = self._shards[message.shard]
@@ -375,7 +375,7 @@ class ReplicationService:
                 return
 
     def _run_timers(self, now: float) -> None:
-        self._markers.run_timer(now)
+        self._holder.run_timer(now)
         self._poll_local_recoveries(now)
         shards = self._shards.values()
         for shard in shards:

@@ -115,6 +115,8 @@ class MissionControl:
             if self.injector.is_down(node_id) or not record.status.get("is_drained", True):
                 return False
             node_statuses.append(record.status)
+            if not self.injector.lost_ids >= set(record.status.get("awaited_holder_ids", ())):
+                return False
             for shard, status in record.status.get("shards", {}).items():
                 shards.setdefault(shard, {})[node_id] = status
         replica_ids = set(range(1, self._mission.plan.replica_count + 1)) - self.injector.lost_ids

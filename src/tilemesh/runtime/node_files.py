@@ -28,7 +28,7 @@ from tilemesh.runtime.run_directory import MISSION_STAMP_PREFIX, RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 ANNOTATIONS_NAME: Final = "annotations.sqlite"
-ANNOTATIONS_FORMAT: Final = DatabaseFormat("annotations", 4, (1, 2, 3))
+ANNOTATIONS_FORMAT: Final = DatabaseFormat("annotations", 5, (1, 2, 3))
 _FIRST_OWNED_VERSIONS: Final = {"tablet": 3, "replica": 5, "annotations": 4}
 """By format, the first version that has the owner record."""
 _logger = logging.getLogger(__name__)

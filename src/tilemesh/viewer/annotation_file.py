@@ -2,12 +2,9 @@
 
 A reader of an earlier or damaged file gets a converted copy in memory, so a read-only run stays
 readable. A writer replaces the file with that copy first.
-
-Versions 1 to 3 have plain rows: 2 added revisions and idempotency keys, and 3 recoveries.
 """
 
 import fcntl
-import hashlib
 import os
 import shutil
 import sqlite3
@@ -15,11 +12,11 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
-from typing import Any, Final, NamedTuple
+from typing import Final, NamedTuple
 
 import msgspec
 
-from tilemesh.protocol.marker_messages import KEY_BYTES, MarkerRecord
+from tilemesh.replication.registers.writes import Registers, Write
 from tilemesh.replication.storage.failures import (
     DATABASE_ERRORS,
     Failure,
@@ -39,44 +36,34 @@ from tilemesh.replication.storage.owner import (
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.runtime.disk import quarantine_database, sync_path
 from tilemesh.runtime.node_files import ANNOTATIONS_FORMAT as FORMAT
+from tilemesh.viewer import annotation_migration as migration
+from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
 
 _SKIPPED_NUMBER_COUNT: Final = 1000
-"""Damage may hide the highest ids, so the next one is this far beyond those that remain."""
+"""Damage may hide the highest numbers, so the next one is this far beyond those that remain."""
 
 
 class Settings(msgspec.Struct):
-    priority_region: dict[str, Any] | None = None
+    """What only this disk knows."""
+
     recovery_ids: list[int] = []
     min_id: int = 0
-    min_revision: int = 0
-    """Every new id and revision exceeds these. Another disk's records do not raise them."""
-    copied_revisions: dict[int, int] = {}
-    """By marker id, the revision that a replica holds."""
-    id_aliases: dict[int, bytes] = {}
-    """The key of each id that a retry has got on another disk, and that a merge has replaced."""
-    is_resyncing: bool = False
-    """The tablet has restarted or resumed, and replicas may hold records that it lacks."""
-    recent_write_keys: set[bytes] = set()
-    """Of the uncopied writes while resyncing that no boot or pause has followed."""
-    merged_revisions: dict[bytes, dict[int, int]] = {}
-    """By key and writer id, the last revision of a concurrent write that this disk has merged."""
+    """Every new marker number exceeds it."""
+    saved_ids: frozenset[bytes] = frozenset()
+    """Of the writes that a quorum has confirmed."""
+    number_pool: NumberPool = msgspec.field(default_factory=NumberPool)
 
 
 class Content(NamedTuple):
-    records: dict[bytes, MarkerRecord]
-    """By key, in the encoding of `marker_records`."""
+    registers: Registers
     settings: Settings
     needs_repair: bool = False
 
 
-_RECORDS: Final = RecordTable("marker_records", "slot", "key", MarkerRecord)
+_WRITES: Final = RecordTable("writes", "slot", "id", Write)
 _SETTINGS: Final = RecordTable("settings", "id", "slot", Settings)
-_TABLES: Final = (_RECORDS, _SETTINGS, OWNER)
+_TABLES: Final = (_WRITES, _SETTINGS, OWNER)
 _CONTENT_ERRORS: Final = (*DATABASE_ERRORS, msgspec.DecodeError)
-
-
-def derive_key(idempotency_key: str) -> bytes:
-    return hashlib.blake2s(idempotency_key.encode(), digest_size=KEY_BYTES).digest()
 
 
 class AnnotationFile:
@@ -96,13 +83,13 @@ class AnnotationFile:
         """Write the caller's changes to the content, in one transaction."""
         with self._lock_directory():
             content, is_current = self._read_file(self._path)
-            stored_records = dict(content.records)
+            stored_ids = set(content.registers.writes)
             yield content
-            if is_current and self._update_file(content, stored_records):
+            if is_current and self._update_file(content, stored_ids):
                 return
             new_path = self._path.with_suffix(".new")
             new_path.unlink(missing_ok=True)
-            self._write_content(new_path, content, {})
+            self._write_content(new_path, content, set())
             if content.needs_repair:
                 quarantine_database(self._path)
             new_path.replace(self._path)
@@ -136,7 +123,7 @@ class AnnotationFile:
     def _read_file(self, path: Path) -> tuple[Content, bool]:
         """Also return whether the file is intact and of this format version."""
         if not path.exists():
-            return Content({}, Settings()), False
+            return Content(Registers(), Settings()), False
         with closing(sqlite3.connect(path)) as database:
             try:
                 database.execute("BEGIN")
@@ -155,27 +142,30 @@ class AnnotationFile:
                 f"{self._path} has format version {version}; "
                 f"this release reads up to {FORMAT.version}"
             )
-        content, is_current = (
-            Content({}, Settings()),
-            FORMAT.read_version(database) == FORMAT.version,
-        )
+        version = FORMAT.read_version(database)
         if self._owner:
             check_owner(database, self._owner)
-        known_schema = {table.schema for table in _TABLES} if is_current else read_schema(database)
-        check_structure(database, known_schema)
-        if is_current:
-            return _read_records(database), True
+        if version == FORMAT.version:
+            check_structure(database, {table.schema for table in _TABLES})
+            return _read_writes(database), True
+        content = Content(Registers(), Settings())
+        if version == 4:
+            tables = *migration.VERSION_4_TABLES, _SETTINGS, OWNER
+            check_structure(database, {table.schema for table in tables})
+            settings = _SETTINGS.read(database, 0, 0) or Settings()
+            return Content(Registers(migration.read_version_4(database)), settings), False
+        check_structure(database, read_schema(database))
         if version:
             try:
                 _read_plain_rows(database, content)
             except msgspec.DecodeError as error:
-                raise CorruptRecordError(f"the priority region is corrupt: {error}") from error
+                raise CorruptRecordError(f"a row is corrupt: {error}") from error
         return content, False
 
-    def _update_file(self, content: Content, stored_records: dict[bytes, MarkerRecord]) -> bool:
+    def _update_file(self, content: Content, stored_ids: set[bytes]) -> bool:
         """Return False if damage that no read shows, such as in the header, prevents the write."""
         try:
-            self._write_content(self._path, content, stored_records)
+            self._write_content(self._path, content, stored_ids)
         except DATABASE_ERRORS as error:
             with closing(sqlite3.connect(self._path)) as database:
                 if diagnose_failure(error, database, self._decode_database) is not Failure.DAMAGE:
@@ -183,9 +173,7 @@ class AnnotationFile:
             return False
         return True
 
-    def _write_content(
-        self, path: Path, content: Content, stored_records: dict[bytes, MarkerRecord]
-    ) -> None:
+    def _write_content(self, path: Path, content: Content, stored_ids: set[bytes]) -> None:
         with closing(sqlite3.connect(path)) as database:
             # With a rollback journal, only EXTRA makes a commit survive a power loss.
             database.execute("PRAGMA synchronous = EXTRA")
@@ -199,30 +187,23 @@ class AnnotationFile:
                 if self._owner:
                     write_owner(database, self._owner)
                 _SETTINGS.write(database, 0, 0, content.settings)
-                for key, record in content.records.items() - stored_records.items():
-                    _RECORDS.write(database, 0, key, record)
+                writes = content.registers.writes
+                for write_id in stored_ids - writes.keys():
+                    _WRITES.delete(database, 0, write_id)
+                for write_id in sorted(writes.keys() - stored_ids):
+                    _WRITES.write(database, 0, write_id, writes[write_id])
 
 
-def _read_records(database: sqlite3.Connection) -> Content:
-    records = {record.key: record for _, record in _RECORDS.scan(database, 0)}
-    return Content(records, _SETTINGS.read(database, 0, 0) or Settings())
+def _read_writes(database: sqlite3.Connection) -> Content:
+    registers = Registers(write for _, write in _WRITES.scan(database, 0))
+    return Content(registers, _SETTINGS.read(database, 0, 0) or Settings())
 
 
 def _read_plain_rows(database: sqlite3.Connection, content: Content) -> None:
     """Add the rows of format version 1 to 3 to `content`."""
-    execute, settings = database.execute, content.settings
-    for row in execute("SELECT * FROM markers"):
-        marker_id, t, floor, x, y, z, kind, text = row[:8]
-        revision, name = row[8:] or (1, None)
-        key = derive_key(name or f"\n{marker_id}")  # No header holds a line break.
-        data = msgspec.msgpack.encode((marker_id, t, floor, (x, y, z), kind, text, revision))
-        content.records[key] = MarkerRecord(key, 0 if revision == 1 else revision, data)
-    for (last_id,) in execute("SELECT seq FROM sqlite_sequence"):
-        settings.min_id = last_id
-    for (value,) in execute("SELECT value FROM priority_region"):
-        settings.priority_region = msgspec.json.decode(value)
-    if execute("SELECT 1 FROM sqlite_schema WHERE name = 'recoveries'").fetchall():
-        settings.recovery_ids = [row[0] for row in execute("SELECT id FROM recoveries")]
+    for write in migration.read_plain_rows(database):
+        content.registers.merge_write(write)
+    content.settings.min_id, content.settings.recovery_ids = migration.read_plain_settings(database)
 
 
 def _salvage_content(database: sqlite3.Connection) -> Content:
@@ -235,13 +216,14 @@ def _salvage_content(database: sqlite3.Connection) -> Content:
         except sqlite3.DatabaseError:  # The header is damaged.
             damaged = stack.enter_context(closing(sqlite3.connect(":memory:")))
         damaged.execute("PRAGMA writable_schema = ON")  # Skips a damaged CREATE statement.
-        for table in _TABLES:
+        for table in (*_TABLES, *migration.VERSION_4_TABLES):
             table.create(intact)
             table.copy_intact_records(damaged, intact)
-        content = _read_records(intact)._replace(needs_repair=True)
+        content = _read_writes(intact)._replace(needs_repair=True)
+        for write in migration.read_version_4(intact):
+            content.registers.merge_write(write)
         with suppress(*_CONTENT_ERRORS):
             _read_plain_rows(damaged, content)
-    content.settings.merged_revisions = {}  # Damage may have taken a merged write's marker.
-    ids = [msgspec.msgpack.decode(record.data)[0] for record in content.records.values()]
-    content.settings.min_id = max([content.settings.min_id, *ids]) + _SKIPPED_NUMBER_COUNT
+    last_number = max(content.settings.min_id, find_last_number(content.registers))
+    content.settings.min_id = last_number + _SKIPPED_NUMBER_COUNT
     return content

@@ -1,12 +1,11 @@
 """The operator's markers, priority region and recoveries. A write is on disk when it returns."""
 
 import dataclasses
-import itertools
-import math
+import random
 import secrets
-import uuid
-from collections import defaultdict, deque
-from collections.abc import Iterable, Set
+import time
+from collections import deque
+from collections.abc import Iterable, Mapping, Set
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -14,50 +13,36 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.marker_messages import MarkerRecord
+from tilemesh.replication.registers.writes import Write, Writer
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
-from tilemesh.viewer.annotation_file import AnnotationFile, Content, Settings, derive_key
-from tilemesh.viewer.marker_records import (
-    Marker,
-    MarkerKind,
-    covers_write,
-    decode_history,
-    decode_id,
-    decode_marker,
-    encode_creation,
-    encode_revision,
-    extend_history,
-    get_marker_content,
-    includes_write,
-)
+from tilemesh.viewer import markers
+from tilemesh.viewer.annotation_file import AnnotationFile, Content
+from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
+from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
+from tilemesh.viewer.priority_register import REGION_KEY, decode_region, encode_region
 
 MAX_MARKER_COUNT: Final = 1000
 DATABASE_NAME: Final = ANNOTATIONS_NAME
-_NUMBERS_PER_S: Final = 100
-"""Ids and revisions that are reserved for each mission second before a start of the tablet."""
+_REVISION_SKIP_RANGE: Final = (1000, 2**22)
 
 
 class MarkerList(NamedTuple):
     markers: list[Marker]
     uncopied_ids: list[int]
-    """Of the markers whose current revision no replica is known to hold."""
+    """Of the markers whose current revision no quorum has confirmed."""
     is_damaged: bool
 
 
 class RevisionConflictError(Exception):
-    def __init__(self, marker: Marker, revision: int, earlier_texts: list[str]) -> None:
-        super().__init__(f"marker {marker.id} has revision {marker.revision}, not {revision}")
+    def __init__(self, reason: str, marker: Marker, earlier_texts: list[str]) -> None:
+        super().__init__(f"marker {marker.id} has {reason}")
         self.marker = marker
         self.earlier_texts = earlier_texts
-        """Of the revisions between those two, as far as this process has replaced them."""
+        """Of the revisions after the request's, as far as this process has replaced them."""
 
 
 class DeletedMarkerError(Exception):
     """The marker that an idempotency key added has been deleted."""
-
-
-class UnknownMarkerError(Exception):
-    """An id from before the tablet's restart has no record, which the swarm may still hold."""
 
 
 @dataclass(frozen=True)
@@ -73,11 +58,19 @@ class PriorityRegion:
 class AnnotationStore:
     """Safe across threads and processes. The file is created by the first write."""
 
-    def __init__(self, tablet_directory: Path, mission_id: str | None = None) -> None:
-        """Every method raises `ForeignDataError` if the file is not of `mission_id`."""
+    def __init__(
+        self, tablet_directory: Path, mission_id: str | None = None, boot_id: int | None = None
+    ) -> None:
+        """Every method raises `ForeignDataError` if the file is not of `mission_id`.
+
+        `boot_id` is that of the tablet node which replicates the file. Without one, as in a
+        finished run, the file is the only copy, and a write is saved once it is there.
+        """
         self.directory = tablet_directory
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
-        self._writer_id = secrets.randbits(32)
+        self._boot_id = boot_id
+        self._generator = random.Random()
+        self._writer = Writer(self._generator)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
 
     def read_markers(self) -> list[Marker]:
@@ -85,9 +78,17 @@ class AnnotationStore:
 
     def read_marker_list(self) -> MarkerList:
         content = self._file.read_content()
-        markers, copied = _list_markers(content.records.values()), content.settings.copied_revisions
-        uncopied_ids = [marker.id for marker in markers if copied.get(marker.id) != marker.revision]
-        return MarkerList(markers, uncopied_ids, content.needs_repair or self._file.was_repaired())
+        saved_ids, registers = content.settings.saved_ids, content.registers
+        entries = [(e.key, e.marker) for e in self._list_entries(content) if e.marker]
+        return MarkerList(
+            [marker for _, marker in entries],
+            [m.id for key, m in entries if not registers.get_siblings(key).keys() <= saved_ids],
+            content.needs_repair or self._file.was_repaired(),
+        )
+
+    def read_entry(self, marker_id: int) -> MarkerEntry | None:
+        """Return the register of a marker, even if it is deleted."""
+        return self._find_entry(self._file.read_content(), marker_id)
 
     def add_marker(
         self,
@@ -97,78 +98,58 @@ class AnnotationStore:
         kind: MarkerKind,
         text: str,
         idempotency_key: str | None = None,
+        author: str = "",
     ) -> Marker:
         """If a marker was already added with `idempotency_key`, return it unchanged."""
-        key = derive_key(idempotency_key or secrets.token_hex())
+        key = markers.derive_key(idempotency_key or secrets.token_hex())
         with self._file.edit_content() as content:
-            if record := content.records.get(key):
-                if marker := decode_marker(record):
-                    return marker
-                raise DeletedMarkerError(f"marker {decode_id(record)} has been deleted")
-            if len(_list_markers(content.records.values())) >= MAX_MARKER_COUNT:
-                raise ValueError(f"the limit of {MAX_MARKER_COUNT} markers is reached")
-            revision = content.settings.min_revision + 1
-            marker = Marker(_issue_id(content), t, floor, position, kind, text, revision)
-            content.records[key] = encode_creation(key, marker)
-        return marker
+            if not content.registers.get_siblings(key):
+                if sum(bool(e.marker) for e in self._list_entries(content)) >= MAX_MARKER_COUNT:
+                    raise ValueError(f"the limit of {MAX_MARKER_COUNT} markers is reached")
+                fields, unix_s = MarkerContent(floor, position, kind, text), int(time.time())
+                numbers = (number,) if (number := self._issue_number(content)) else ()
+                value = markers.encode_value(
+                    MarkerValue(fields, numbers, t, unix_s, unix_s, author)
+                )
+                version = markers.derive_creation_version(fields)
+                content.registers.merge_write(Write(key, version, value))
+            entry = next(entry for entry in self._list_entries(content) if entry.key == key)
+            if entry.marker is None:
+                raise DeletedMarkerError(f"marker {min(entry.ids)} has been deleted")
+        return entry.marker
 
-    def update_marker(self, marker_id: int, revision: int | None = None, **changes: Any) -> bool:
-        """Replace the `Marker` fields in `changes`, and return whether the marker exists."""
-        return self._replace_marker(marker_id, revision, changes)
+    def update_marker(
+        self,
+        marker_id: int,
+        revision: int | None = None,
+        *,
+        author: str = "",
+        resolves_conflicts: bool = False,
+        **changes: Any,
+    ) -> bool:
+        """Replace the `MarkerContent` fields in `changes`, and return whether the marker exists."""
+        return self._replace_marker(marker_id, revision, resolves_conflicts, author, changes)
 
-    def delete_marker(self, marker_id: int, revision: int | None = None) -> None:
-        self._replace_marker(marker_id, revision, None)
-
-    def reserve_numbers(self, start_s: float, *, is_boot: bool = True) -> None:
-        """Begin a resync, and skip the numbers that another disk may have issued before `start_s`.
-
-        Unless `is_boot`, the clock has skipped, and recent writes get revisions of the new time.
-        """
-        if (number := math.ceil(start_s * _NUMBERS_PER_S)) > 0:
-            with self._file.edit_content() as content:
-                settings = content.settings
-                settings.min_id = max(settings.min_id, number)
-                settings.min_revision = max(settings.min_revision, number)
-                settings.is_resyncing = True
-                if is_boot:
-                    settings.recent_write_keys = set()
-                for key in settings.recent_write_keys & content.records.keys():
-                    _rewrite_record(content, content.records[key], decode_id(content.records[key]))
-
-    def record_pause(self) -> None:
-        """Another host may have written meanwhile, so no earlier write counts as the latest."""
-        if self._file.read_content().settings.recent_write_keys:
-            with self._file.edit_content() as content:
-                content.settings.recent_write_keys = set()
-
-    def end_resync(self) -> None:
-        with self._file.edit_content() as content:
-            content.settings.is_resyncing = False
-
-    def read_records(self) -> dict[bytes, MarkerRecord]:
-        return self._file.read_content().records
-
-    def merge_records(
-        self, records: Iterable[MarkerRecord], copied_records: Set[MarkerRecord]
+    def delete_marker(
+        self, marker_id: int, revision: int | None = None, *, resolves_conflicts: bool = False
     ) -> None:
-        """Store what `records` add, and which records are on replicas.
+        self._replace_marker(marker_id, revision, resolves_conflicts, "", None)
 
-        Of two disks' concurrent edits of one marker, the lower revision becomes a second marker.
+    def read_writes(self) -> dict[bytes, Write]:
+        return self._file.read_content().registers.writes
+
+    def merge_writes(
+        self, writes: Iterable[Write], saved_ids: Set[bytes] = frozenset(), *, is_read: bool = True
+    ) -> Mapping[bytes, Write]:
+        """Store `writes` and `saved_ids`, number the markers, and return all writes by id.
+
+        Until `is_read`, other boots' numbers may be unknown, so none is claimed.
         """
-        records, content = list(records), self._file.read_content()
-        if _merge_content(content, records, copied_records) or content.needs_repair:
+        writes, content = list(writes), self._file.read_content()
+        if self._merge_content(content, writes, saved_ids, is_read) or content.needs_repair:
             with self._file.edit_content() as content:
-                _merge_content(content, records, copied_records)
-
-    def add_missing_markers(self, markers: Iterable[Marker]) -> None:
-        """Add, with a new id, each of `markers` whose position, kind and text no marker has."""
-        missing_markers = {get_marker_content(marker): marker for marker in markers}
-        for marker in self.read_markers():
-            missing_markers.pop(get_marker_content(marker), None)
-        if missing_markers:
-            with self._file.edit_content() as content:
-                for marker in missing_markers.values():
-                    _add_copy(content, derive_key(secrets.token_hex()), marker)
+                self._merge_content(content, writes, saved_ids, is_read)
+        return content.registers.writes
 
     def read_priority_region(self) -> PriorityRegion | None:
         record = self.read_priority_record()
@@ -176,12 +157,17 @@ class AnnotationStore:
 
     def read_priority_record(self) -> dict[str, Any] | None:
         """Return the region's fields, and a `write_id` that differs if it was marked again."""
-        return self._file.read_content().settings.priority_region
+        return decode_region(self._file.read_content().registers)
 
-    def write_priority_region(self, region: PriorityRegion | None) -> None:
-        record = dataclasses.asdict(region) | {"write_id": uuid.uuid4()} if region else None
+    def is_priority_region_saved(self) -> bool:
+        content = self._file.read_content()
+        return content.registers.get_siblings(REGION_KEY).keys() <= self._get_saved_ids(content)
+
+    def write_priority_region(self, region: PriorityRegion | None, cleared_at: float = 0) -> None:
+        """`cleared_at` is the mission time, if `region` is None."""
+        t, fields = (region.t, dataclasses.asdict(region)) if region else (cleared_at, None)
         with self._file.edit_content() as content:
-            content.settings.priority_region = record
+            self._writer.write_value(content.registers, REGION_KEY, encode_region(t, fields))
 
     def read_recovery_ids(self) -> list[int]:
         return self._file.read_content().settings.recovery_ids
@@ -190,157 +176,92 @@ class AnnotationStore:
         with self._file.edit_content() as content:
             content.settings.recovery_ids = sorted({*content.settings.recovery_ids, recovery_id})
 
-    def _replace_marker(
-        self, marker_id: int, revision: int | None, changes: dict[str, Any] | None
+    def _get_saved_ids(self, content: Content) -> Set[bytes]:
+        if self._boot_id is None:
+            return content.registers.writes.keys()
+        return content.settings.saved_ids
+
+    def _list_entries(self, content: Content) -> list[MarkerEntry]:
+        return markers.list_entries(content.registers, self._get_saved_ids(content))
+
+    def _find_entry(self, content: Content, marker_id: int) -> MarkerEntry | None:
+        return next((e for e in self._list_entries(content) if marker_id in e.ids), None)
+
+    def _get_number_pool(self, content: Content) -> NumberPool:
+        if content.settings.number_pool.boot_id != self._boot_id:
+            content.settings.number_pool = NumberPool(self._boot_id)
+        return content.settings.number_pool
+
+    def _issue_number(self, content: Content) -> int | None:
+        if self._boot_id is None:
+            return max(content.settings.min_id, find_last_number(content.registers)) + 1
+        return self._get_number_pool(content).pop_number()
+
+    def _merge_content(
+        self, content: Content, writes: list[Write], saved_ids: Set[bytes], is_read: bool
     ) -> bool:
-        """Delete it if `changes` is None. Raises RevisionConflictError for another `revision`."""
+        """Return whether `content` has changed."""
+        registers, settings = content.registers, content.settings
+        previous = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
+        for write in writes:
+            markers.merge_write(registers, write)
+        settings.saved_ids = settings.saved_ids.union(saved_ids).intersection(registers.writes)
+        if self._boot_id is not None:
+            self._get_number_pool(content).settle_claims(registers, saved_ids)
+        unnumbered_count = self._number_markers(content)
+        if self._boot_id is not None and is_read:
+            pool = self._get_number_pool(content)
+            pool.claim_blocks(registers, unnumbered_count, settings.min_id, self._generator)
+        current = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
+        return current != previous
+
+    def _number_markers(self, content: Content) -> int:
+        """Return how many markers remain without a number."""
+        keys = [e.key for e in self._list_entries(content) if e.marker and not e.marker.number]
+        for index, key in enumerate(keys):
+            if (number := self._issue_number(content)) is None:
+                return len(keys) - index
+            content.registers.merge_write(markers.create_number_write(key, number))
+        return 0
+
+    def _replace_marker(
+        self,
+        marker_id: int,
+        revision: int | None,
+        resolves_conflicts: bool,
+        author: str,
+        changes: dict[str, Any] | None,
+    ) -> bool:
+        """Delete it if `changes` is None. Raises RevisionConflictError for an unseen version."""
         with self._file.edit_content() as content:
-            settings = content.settings
-            ids = {decode_id(record) for record in content.records.values()}
-            alias_record = content.records.get(settings.id_aliases.get(marker_id, b""))
-            if alias_record and marker_id not in ids:
-                marker_id = decode_id(alias_record)
-            for key, record in content.records.items():
-                if (marker := decode_marker(record)) and marker.id == marker_id:
-                    if revision is not None and revision != marker.revision:
-                        earlier = (m for m in self._replaced_markers if m.id == marker_id)
-                        texts = [m.text for m in earlier if m.revision > revision]
-                        raise RevisionConflictError(marker, revision, texts)
-                    self._replaced_markers.append(marker)
-                    revision = _get_next_revision(content, key)
-                    content.records[key] = encode_revision(
-                        key,
-                        revision,
-                        marker_id if changes is None else dataclasses.replace(marker, **changes),
-                        extend_history(record, self._writer_id, revision),
-                    )
-                    if settings.is_resyncing:
-                        settings.recent_write_keys.add(key)
-                    return True
-            is_deleted = marker_id in ids
-            if not is_deleted and (settings.is_resyncing or marker_id <= settings.min_revision):
-                raise UnknownMarkerError(
-                    f"the tablet has restarted, and no drone has returned marker {marker_id} yet"
-                )
-        return False
+            entry = self._find_entry(content, marker_id)
+            if not (entry and entry.marker and entry.value.content):
+                return False
+            self._check_revision(entry.marker, revision, resolves_conflicts)
+            self._replaced_markers.append(entry.marker)
+            value = msgspec.structs.replace(
+                entry.value,
+                content=None if changes is None else entry.value.content._replace(**changes),
+                written_at=int(time.time()),
+                author=author,
+            )
+            # Another disk may have given the next revisions to other content.
+            is_first_boot = self._boot_id is None or self._get_number_pool(content).has_first_block
+            skip = 1 if is_first_boot else self._generator.randint(*_REVISION_SKIP_RANGE)
+            self._writer.write_value(
+                content.registers, entry.key, markers.encode_value(value), skip
+            )
+        return True
 
-
-def _list_markers(records: Iterable[MarkerRecord]) -> list[Marker]:
-    return sorted(filter(None, map(decode_marker, records)), key=lambda marker: marker.id)
-
-
-def _issue_id(content: Content) -> int:
-    """Continue this disk's own range, since another disk may still issue from its range."""
-    settings = content.settings
-    used_ids = {*map(decode_id, content.records.values()), *settings.id_aliases}
-    settings.min_id = next(n for n in itertools.count(settings.min_id + 1) if n not in used_ids)
-    return settings.min_id
-
-
-def _get_next_revision(content: Content, key: bytes) -> int:
-    record = content.records[key]
-    revision = marker.revision if (marker := decode_marker(record)) else record.version
-    return max(revision, content.settings.min_revision) + 1
-
-
-def _rewrite_record(content: Content, record: MarkerRecord, marker_id: int) -> None:
-    """Store the content and history of `record` above the current revision of its key."""
-    marker = decode_marker(record)
-    content.records[record.key] = encode_revision(
-        record.key,
-        _get_next_revision(content, record.key),
-        dataclasses.replace(marker, id=marker_id) if marker else marker_id,
-        decode_history(record),
-    )
-
-
-def _add_copy(content: Content, key: bytes, marker: Marker) -> None:
-    copy = dataclasses.replace(
-        marker, id=_issue_id(content), revision=content.settings.min_revision + 1
-    )
-    content.records[key] = encode_creation(key, copy)
-
-
-def _keep_write(content: Content, loser: MarkerRecord) -> None:
-    """Keep what the superseded record `loser` says, unless its key's record was based on it."""
-    winner = content.records[loser.key]
-    if includes_write(winner, loser) or not (history := decode_history(winner)):
-        return
-    marker, winning_marker = decode_marker(loser), decode_marker(winner)
-    if includes_write(loser, winner):  # `winner` is only a renumbering.
-        _rewrite_record(content, loser, decode_id(winner))
-        return
-    _record_merged_write(content.settings, loser)
-    key = derive_key(f"\n{loser.key.hex()} {decode_history(loser)[-1]}")
-    if marker is None or key in content.records:
-        return
-    if winning_marker and get_marker_content(winning_marker) == get_marker_content(marker):
-        return
-    if winning_marker and winner.version == 0 and _extends_text(marker, winning_marker):
-        retry = encode_revision(loser.key, 0, marker, history + decode_history(loser))
-        _rewrite_record(content, retry, winning_marker.id)
-    else:
-        _add_copy(content, key, marker)
-
-
-def _record_merged_write(settings: Settings, record: MarkerRecord) -> None:
-    """Replicas may send `record` or an ancestor again, after the marker's next edit or deletion."""
-    revisions = dict(settings.merged_revisions.get(record.key, {}))
-    for writer_id, revision in decode_history(record):
-        revisions[writer_id] = max(revision, revisions.get(writer_id, 0))
-    settings.merged_revisions = settings.merged_revisions | {record.key: revisions}
-
-
-def _extends_text(retry: Marker, original: Marker) -> bool:
-    """Return whether `retry` is not the earlier one and only adds text, which counts as an edit."""
-    return (
-        retry.t >= original.t
-        and original.text in retry.text
-        and get_marker_content(dataclasses.replace(retry, text=original.text))
-        == get_marker_content(original)
-    )
-
-
-def _merge_content(
-    content: Content, records: list[MarkerRecord], copied_records: Set[MarkerRecord]
-) -> bool:
-    """Return whether `content` has changed."""
-    settings, own_records = content.settings, dict(content.records)
-    previous_settings = msgspec.structs.astuple(settings)
-    for record in records:
-        if record.supersedes(content.records.get(record.key)):
-            content.records[record.key] = record
-    losers = {r for r in (*own_records.values(), *records) if r != content.records[r.key]}
-    aliases = {
-        marker_id: loser.key
-        for loser in losers
-        if len(ids := {decode_id(loser), decode_id(content.records[loser.key])}) > 1
-        for marker_id in ids
-    }
-    settings.id_aliases = aliases | settings.id_aliases
-    keys = {decode_id(record): key for key, record in own_records.items()}
-    for key, record in list(content.records.items()):
-        # Two markers share an id only if `_NUMBERS_PER_S` was exceeded, or the clock went back.
-        marker = decode_marker(record) if record != own_records.get(key) else None
-        if marker and keys.setdefault(marker.id, key) != key:
-            _rewrite_record(content, record, _issue_id(content))
-    for loser in _list_latest_writes(losers):
-        is_merged = covers_write(settings.merged_revisions.get(loser.key, {}), loser)
-        # A merged write may have become this disk's record, and then has no second marker.
-        if not is_merged or loser == own_records.get(loser.key):
-            _keep_write(content, loser)
-    copied_markers = _list_markers(filter(copied_records.__contains__, content.records.values()))
-    settings.copied_revisions = {marker.id: marker.revision for marker in copied_markers}
-    settings.recent_write_keys = {
-        key for key in settings.recent_write_keys if content.records.get(key) not in copied_records
-    }
-    return content.records != own_records or msgspec.structs.astuple(settings) != previous_settings
-
-
-def _list_latest_writes(records: Set[MarkerRecord]) -> list[MarkerRecord]:
-    """Return those of `records` that no later one of their key includes."""
-    latest_records: defaultdict[bytes, list[MarkerRecord]] = defaultdict(list)
-    for record in sorted(records, key=lambda r: (-r.version, r.data)):
-        if not any(includes_write(later, record) for later in latest_records[record.key]):
-            latest_records[record.key].append(record)
-    return list(itertools.chain.from_iterable(latest_records.values()))
+    def _check_revision(
+        self, marker: Marker, revision: int | None, resolves_conflicts: bool
+    ) -> None:
+        if revision is not None and revision != marker.revision:
+            earlier = (m for m in self._replaced_markers if m.id == marker.id)
+            texts = [m.text for m in earlier if m.revision > revision]
+            raise RevisionConflictError(
+                f"revision {marker.revision}, not {revision}", marker, texts
+            )
+        if marker.conflicts and (revision is None or not resolves_conflicts):
+            reason = "concurrent versions; to replace all, send its revision and resolves_conflicts"
+            raise RevisionConflictError(reason, marker, [])

@@ -16,11 +16,7 @@ from fastapi.responses import JSONResponse
 from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
-from tilemesh.viewer.annotations import (
-    DeletedMarkerError,
-    RevisionConflictError,
-    UnknownMarkerError,
-)
+from tilemesh.viewer.annotations import DeletedMarkerError, RevisionConflictError
 from tilemesh.viewer.api import (
     annotations,
     downloads,
@@ -75,10 +71,6 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
             body["earlier_texts"] = error.earlier_texts
         return JSONResponse(body, 409)
 
-    @app.exception_handler(UnknownMarkerError)
-    def describe_unknown_marker(_: Request, error: UnknownMarkerError) -> JSONResponse:
-        return JSONResponse({"detail": str(error)}, 503)
-
     @app.exception_handler(DeletedMarkerError)
     def describe_deletion(_: Request, error: DeletedMarkerError) -> JSONResponse:
         return JSONResponse({"detail": str(error)}, 410)
@@ -92,10 +84,14 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
 
 @contextmanager
 def open_server(
-    tablet_directory: Path, endpoint: Endpoint, clock: LiveClock | None, run_id: str
+    tablet_directory: Path,
+    endpoint: Endpoint,
+    clock: LiveClock | None,
+    run_id: str,
+    boot_id: int | None = None,
 ) -> Iterator[tuple[uvicorn.Server, socket.socket]]:
     """Yield a server that is ready to run, and its listening socket."""
-    tablet_map = TabletMap(tablet_directory, run_id)
+    tablet_map = TabletMap(tablet_directory, run_id, boot_id)
     config = uvicorn.Config(
         create_app(tablet_map, endpoint, clock),
         log_level="warning",

@@ -40,10 +40,16 @@ class Snapshot:
     """Why the live tablet cannot store what it receives, including its contacts."""
     is_fetching_markers: bool = False
     """At the newest record, whatever `t` is: markers have no history."""
+    has_stale_markers: bool = False
+    """The live tablet has not heard a quorum of the markers' holders recently."""
     lacks_damaged_views: bool = False
     """A tile is older or missing, since the view that it had at `t` may be a damaged one."""
     has_unverified_disk: bool = False
     """The live tablet cannot store a status, and `status` is from an earlier boot."""
+
+    @property
+    def may_lack_markers(self) -> bool:
+        return self.is_fetching_markers or self.has_stale_markers
 
     @property
     def is_fetching_tiles(self) -> bool:
@@ -158,6 +164,9 @@ class MapArchive:
     def get_first_view_time(self) -> float | None:
         with self._lock:
             return self._views[0].t if self._views else None
+
+    def get_markers_read_time(self) -> float:
+        return self._last_status.markers_read_at if self._last_status else math.inf
 
     def get_last_status_time(self) -> float:
         with self._lock:

@@ -35,7 +35,7 @@ def main() -> None:
     # The parent handles Ctrl-C. uvicorn would replace `SIG_IGN`, but leaves the mask alone.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
     os.nice(_NICENESS)
-    directory, run_id, host, port, token = json.loads(sys.stdin.readline())
+    directory, run_id, boot_id, host, port, token = json.loads(sys.stdin.readline())
     clock = LiveClock()
     signal.signal(signal.SIGCONT, lambda *_: clock.record_resume())
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGCONT})  # The supervisor blocks it.
@@ -47,7 +47,7 @@ def main() -> None:
 
     try:
         endpoint = Endpoint(host, port, token)
-        with open_server(Path(directory), endpoint, clock, run_id) as (server, listener):
+        with open_server(Path(directory), endpoint, clock, run_id, boot_id) as (server, listener):
             server.server_state.connections = connections
             server.run([listener])
     except ValueError as error:

@@ -6,50 +6,44 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final
 
-from tilemesh.protocol.marker_messages import MarkerRecord, RecordSet
+from tilemesh.replication.registers.holder import read_stored_writes
+from tilemesh.replication.registers.writes import Write, is_operator_state
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
-from tilemesh.replication.storage.records import CorruptRecordError
-from tilemesh.replication.storage.store import MARKERS
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.runtime.tablet_views import TABLET_NAME
+from tilemesh.viewer.annotation_migration import read_replica_copies
 from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
-from tilemesh.viewer.marker_records import Marker
 
 _FIRST_KEYED_PLAN_VERSION: Final = 4
-"""Earlier releases have no tombstones, and each of their disks issues the same marker ids."""
+"""Earlier releases have no tombstones, so a backup would restore deleted markers."""
 
 
 def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> None:
-    """Where the order of two hosts' writes is unknown, both stay as markers."""
+    """Where the order of two hosts' writes is unknown, both stay as versions."""
     output, sources = RunDirectory(output_directory), list(map(RunDirectory, sorted(source_paths)))
     mission_id = output.read_plan().mission_id
     store = AnnotationStore(output.get_node_directory(TABLET_NAME), mission_id)
     telemetry = [read_complete_lines(source.get_telemetry_path(TABLET_NAME)) for source in sources]
-    records = list(_iterate_copies(output))
-    unordered_markers: list[Marker] = []
+    writes = set(_iterate_copies(output))
     for source, lines in zip(sources, telemetry, strict=True):
         source_store = AnnotationStore(source.get_node_directory(TABLET_NAME), mission_id)
-        has_keys = source.read_plan_version() >= _FIRST_KEYED_PLAN_VERSION
-        if has_keys:
-            records += source_store.read_records().values()
         # Another source continues a backup's records, and so has seen all its writes.
-        if not any(len(other) > len(lines) and other[: len(lines)] == lines for other in telemetry):
-            if not has_keys:
-                unordered_markers += source_store.read_markers()
-            if source_store.read_marker_list().is_damaged:
-                _keep_damaged_file(source_store.directory, store.directory)
-    if not (known_records := set(store.read_records().values())).issuperset(records):
+        is_backup = any(len(o) > len(lines) and o[: len(lines)] == lines for o in telemetry)
+        if not is_backup or source.read_plan_version() >= _FIRST_KEYED_PLAN_VERSION:
+            writes.update(source_store.read_writes().values())
+        if not is_backup and source_store.read_marker_list().is_damaged:
+            _keep_damaged_file(source_store.directory, store.directory)
+    if writes := writes.difference(store.read_writes().values()):
         store.directory.mkdir(exist_ok=True)
-        store.merge_records(records, known_records.union(records))
-    store.add_missing_markers(unordered_markers)
+        store.merge_writes(sorted(writes))
 
 
-def _iterate_copies(directory: RunDirectory) -> Iterator[MarkerRecord]:
+def _iterate_copies(directory: RunDirectory) -> Iterator[Write]:
     """Skip damage, another mission's disk and the formats without markers."""
     plan = directory.read_plan()
-    for node_id in range(1, plan.replica_count + 1):
+    for node_id in plan.replica_ids:
         if not (path := directory.get_database_path(plan.get_node_name(node_id))).exists():
             continue
         with (
@@ -57,11 +51,8 @@ def _iterate_copies(directory: RunDirectory) -> Iterator[MarkerRecord]:
             closing(connect_read_only(path)) as database,
         ):
             check_owner(database, create_owner(plan, node_id))
-            query = "SELECT key FROM markers WHERE slot = ?"
-            for (key,) in database.execute(query, (RecordSet.MARKERS.value,)):
-                with suppress(CorruptRecordError):
-                    if record := MARKERS.read(database, RecordSet.MARKERS.value, key):
-                        yield record
+            yield from (w for w in read_stored_writes(database) if is_operator_state(w.key))
+            yield from read_replica_copies(database)
 
 
 def _keep_damaged_file(source: Path, destination: Path) -> None:

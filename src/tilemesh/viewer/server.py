@@ -13,13 +13,13 @@ from dataclasses import astuple
 from pathlib import Path
 from typing import IO, Final, cast
 
-from tilemesh.nodes.tablet.marker_backup import MarkerBackup
 from tilemesh.nodes.tablet.node import Tablet
+from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.protocol.hardware import Node
 from tilemesh.runtime.options import TabletHook
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.endpoint import Endpoint
-from tilemesh.viewer.marker_exchange import MarkerExchange
+from tilemesh.viewer.marker_exchange import exchange_writes, open_annotations
 
 _TICK_S: Final = 0.25
 _RESTART_DELAY_S: Final = 3.0
@@ -46,13 +46,16 @@ class LiveViewer:
         run_id: str,
         approve_recoveries: Callable[[Sequence[int]], None],
         get_storage_failure: Callable[[], str | None],
-        marker_backup: MarkerBackup | None,
+        operator_state: OperatorState | None,
         has_running_clock: bool,
     ) -> None:
         self._has_running_clock = has_running_clock
-        mission_id = marker_backup.mission_id if marker_backup else None
-        self._annotations = AnnotationStore(tablet_directory, mission_id)
-        self._markers = MarkerExchange(self._annotations, marker_backup) if marker_backup else None
+        self._operator_state = operator_state
+        self._annotations = (
+            open_annotations(tablet_directory, operator_state)
+            if operator_state
+            else AnnotationStore(tablet_directory)
+        )
         self._set_priority_tiles = set_priority_tiles
         self._approve_recoveries = approve_recoveries
         self._get_time = get_time
@@ -60,7 +63,8 @@ class LiveViewer:
         self._priority_record: object = None
         self._is_stopping = threading.Event()
         self._has_mission_ended = False
-        self._settings = [str(tablet_directory), run_id, *astuple(endpoint)]
+        boot_id = operator_state.boot_id if operator_state else None
+        self._settings = [str(tablet_directory), run_id, boot_id, *astuple(endpoint)]
         self._thread = threading.Thread(target=self._supervise_server, name="viewer", daemon=True)
         self._thread.start()
 
@@ -90,8 +94,8 @@ class LiveViewer:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
         reported_s = 0.0
         while not self._is_stopping.is_set():
-            if self._markers:
-                self._markers.exchange_records()
+            if self._operator_state:
+                exchange_writes(self._annotations, self._operator_state)
             self._apply_annotations()
             # This thread also runs while the supervisor, and so the node, is stopped.
             if (t := self._get_time()) != reported_s or not t or not self._has_running_clock:
@@ -125,7 +129,7 @@ def start_live_viewer(
     run_id: str = "",
     approve_recoveries: Callable[[Sequence[int]], None] = lambda _: None,
     get_storage_failure: Callable[[], str | None] = lambda: None,
-    marker_backup: MarkerBackup | None = None,
+    operator_state: OperatorState | None = None,
     has_running_clock: bool = False,
 ) -> LiveViewer:
     """Serve the live map without blocking. The callbacks are called from a background thread.
@@ -140,7 +144,7 @@ def start_live_viewer(
         run_id,
         approve_recoveries,
         get_storage_failure,
-        marker_backup,
+        operator_state,
         has_running_clock,
     )
 
@@ -171,7 +175,7 @@ def create_viewer_hook(endpoint: Endpoint, *, is_simulated: bool = False) -> Tab
             read_run_id(directory) if is_simulated else "",
             tablet.approve_recoveries,
             tablet.get_storage_failure,
-            tablet.marker_backup,
+            tablet.operator_state,
             has_running_clock=True,
         ).stop
 

@@ -49,10 +49,14 @@ _DECK_TOLERANCE_M: Final = 0.35
 class TabletMap:
     """Thread-safe. Every result depends on the given snapshot alone."""
 
-    def __init__(self, tablet_directory: Path, run_id: str = "") -> None:
+    def __init__(
+        self, tablet_directory: Path, run_id: str = "", boot_id: int | None = None
+    ) -> None:
         """`run_id` distinguishes runs that share a mission key, as simulations of one seed do."""
         self.archive = MapArchive(tablet_directory)
-        self.annotations = AnnotationStore(tablet_directory, self.archive.layout.mission_id)
+        self.annotations = AnnotationStore(
+            tablet_directory, self.archive.layout.mission_id, boot_id
+        )
         self.layout = self.archive.layout
         self.mission_id = self.layout.mission_id + run_id
         self.grid = self.layout.grid
@@ -204,7 +208,7 @@ class TabletMap:
         hazards: Mapping[int, Hazard] | None = None,
         z_m: float | None = None,
     ) -> Route:
-        """`start` is a point in open space; by default the entrance. `hazards` is by marker id."""
+        """`start` is a point in open space; by default the entrance."""
         self.check_position(x_m, y_m)
         plan = self.select_plan(snapshot, floor, z_m)
         planner = self._get_planner(snapshot, body)

@@ -1,12 +1,12 @@
-"""Keeps the cells of each announced change on the markers' holders, since no shard has them.
+"""Keeps the cells of each announced change in the replicated registers, since no shard has them.
 
-A tile's record keeps each cell's latest change. Its version grows with every addition, so that
-copies merge like markers.
+A tile's register holds each cell's latest change, and its siblings merge by that rule.
 """
 
 import itertools
+import zlib
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from typing import Final
 
@@ -15,11 +15,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.nodes.tablet.changes import CellHistory, find_changes
-from tilemesh.nodes.tablet.store import CellChange, ChangedCell, MapLayout
-from tilemesh.protocol.marker_messages import CHANGE_KEY_PREFIX, MarkerRecord
+from tilemesh.nodes.tablet.store import ChangedCell, MapLayout
+from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 
 _TILE_BYTES: Final = 4
-_MAX_VERSION: Final = 2**32 - 1
 
 
 class ChangeBackup:
@@ -30,8 +29,9 @@ class ChangeBackup:
         """By tile, the cells that have changed since the last search around it."""
         self.changed_cells: dict[int, list[ChangedCell]] = {}
         """By tile. Replaced, never modified."""
-        self.records: dict[bytes, MarkerRecord] = {}
-        """The same content, by key."""
+        self._merged_ids: set[bytes] = set()
+        self._stored_cells: dict[int, list[ChangedCell]] = {}
+        """By tile, the cells that its register holds."""
 
     def has_history(self, tile: int) -> bool:
         return tile in self._histories
@@ -54,24 +54,31 @@ class ChangeBackup:
                     tile_cells[changed_tile].append(cell)
             self.add_cells(tile_cells)
 
-    def merge_records(self, records: Iterable[MarkerRecord]) -> None:
-        for record in records:
-            tile = int.from_bytes(record.key.removeprefix(CHANGE_KEY_PREFIX))
-            if record != self.records.get(record.key) and tile < self._layout.grid.tile_count:
-                with suppress(msgspec.DecodeError):
-                    cells = msgspec.msgpack.decode(record.data, type=list[ChangedCell])
+    def read_registers(self, registers: Registers) -> None:
+        for write_id in sorted(registers.writes.keys() - self._merged_ids):
+            self._merged_ids.add(write_id)
+            write = registers.writes[write_id]
+            tile = int.from_bytes(write.key[1:])
+            if write.key[0] == Namespace.CHANGED_CELLS and tile < self._layout.grid.tile_count:
+                with suppress(zlib.error, msgspec.DecodeError):
+                    data = zlib.decompress(write.value)
+                    cells = msgspec.msgpack.decode(data, type=list[ChangedCell])
+                    self._stored_cells[tile] = _merge_cells(cells, self._stored_cells.get(tile, []))
                     self.add_cells({tile: cells})
+
+    def write_registers(self, registers: Registers, writer: Writer) -> None:
+        """Call `read_registers` first, since a write supersedes the tile's siblings."""
+        for tile, cells in self.changed_cells.items():
+            if cells != self._stored_cells.get(tile):
+                key = Namespace.CHANGED_CELLS.create_key(tile.to_bytes(_TILE_BYTES))
+                writer.write_value(registers, key, zlib.compress(msgspec.msgpack.encode(cells)))
+                self._stored_cells[tile] = cells
 
     def add_cells(self, tile_cells: Mapping[int, list[ChangedCell]]) -> None:
         for tile, cells in tile_cells.items():
             held_cells = self.changed_cells.get(tile, [])
-            ranked_cells = sorted((*cells, *held_cells), key=_rank_cell)
-            merged_cells = sorted({cell.cell_index: cell for cell in ranked_cells}.values())
-            if merged_cells != held_cells:
+            if (merged_cells := _merge_cells(cells, held_cells)) != held_cells:
                 self.changed_cells = self.changed_cells | {tile: merged_cells}
-                key = CHANGE_KEY_PREFIX + tile.to_bytes(_TILE_BYTES)
-                version = min(sum(map(_rank_cell, merged_cells)), _MAX_VERSION)
-                self.records[key] = MarkerRecord(key, version, msgspec.msgpack.encode(merged_cells))
 
     def _list_nearby_tiles(self, tile: int) -> list[int]:
         grid = self._layout.grid
@@ -83,5 +90,6 @@ class ChangeBackup:
         return list(filter(self.has_history, tiles))
 
 
-def _rank_cell(cell: ChangedCell) -> int:
-    return 1 + round(10 * cell.t) * len(CellChange) + cell.change
+def _merge_cells(first: list[ChangedCell], second: list[ChangedCell]) -> list[ChangedCell]:
+    ordered_cells = sorted((*first, *second), key=lambda cell: (cell.t, cell.change))
+    return sorted({cell.cell_index: cell for cell in ordered_cells}.values())

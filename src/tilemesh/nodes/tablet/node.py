@@ -24,7 +24,7 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.map_writer import MapWriter
-from tilemesh.nodes.tablet.marker_backup import MarkerBackup
+from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
@@ -32,11 +32,11 @@ from tilemesh.nodes.tablet.subscription import ShardSubscription
 from tilemesh.nodes.tablet.view_restorer import ViewRestorer
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
-from tilemesh.protocol.marker_messages import CLOCK_LEAD_KEY, MarkerRecord, MarkerSummary, RecordSet
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.pose_error import PoseError
 from tilemesh.replication.raft.messages import GroupMessage
+from tilemesh.replication.registers.messages import HolderAnnouncement, RegisterReply
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.wire import CopyReport, RestoreReply
 from tilemesh.replication.witness import WitnessService
@@ -86,8 +86,7 @@ class Tablet(MeshNode):
         self._restorer = ViewRestorer(context, self._directory, self._views)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
-        self._backups = {record_set: MarkerBackup(context, record_set) for record_set in RecordSet}
-        self.marker_backup = self._backups[RecordSet.MARKERS]
+        self.operator_state = OperatorState(context, now)
         self._pose_acks: dict[int, PoseAck] = {}
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
@@ -126,8 +125,7 @@ class Tablet(MeshNode):
         """Fetch what an earlier boot may have served, and replace that boot's status."""
         for subscription in self._subscriptions.values():
             subscription.start_resync(now)
-        for backup in self._backups.values():
-            backup.start_resync(now)
+        self.operator_state.start_resync(now)
         status = self._store.status
         self._may_have_old_disk |= (
             status is None or now - status.t > MAX_STATUS_AGE_S or bool(status.unverified_tiles)
@@ -170,8 +168,8 @@ class Tablet(MeshNode):
                 self._subscriptions[message.shard].request_views(now, merged_tiles)
             case PoseReport():
                 self._pose_acks[source] = self._poses.record_report(now, source, message)
-            case MarkerSummary():
-                self._backups[message.record_set].handle_summary(now, source, message)
+            case RegisterReply() | HolderAnnouncement():
+                self.operator_state.client.handle_message(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
@@ -195,9 +193,7 @@ class Tablet(MeshNode):
         self._tick_s = now + _TICK_S
         self._permits.poll(now)
         self._changes.poll(self._store.status.tile_uncertainties if self._store.status else b"")
-        self._exchange_records()
-        for backup in self._backups.values():
-            backup.poll(now)
+        self._exchange_registers(now)
         self._witness.poll(now)
         self._restorer.poll(now)
         if is_status_due := now >= self._status_s:
@@ -229,8 +225,10 @@ class Tablet(MeshNode):
     def get_status(self) -> dict[str, Any]:
         is_current = all(s.pending_count == 0 for s in self._subscriptions.values())
         is_current &= not (self._store.failure or self._restorer.list_deferred_tiles())
+        is_current &= self.operator_state.is_drained(self._tick_s)
         return {
             **super().get_status(),
+            **self.operator_state.get_status(self._tick_s),
             "tile_count": len(self._views),
             "database_rebuilds": self._store.rebuild_count,
             "storage_failure": self._store.failure,
@@ -239,15 +237,14 @@ class Tablet(MeshNode):
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
 
-    def _exchange_records(self) -> None:
+    def _exchange_registers(self, now: float) -> None:
         """Back up what only the tablet knows, and take what a lost disk knew."""
-        backup, records = self._backups[RecordSet.NODE], dict(self._changes.records)
-        if lead_s := self._contacts.clock_lead_s:
-            records[CLOCK_LEAD_KEY] = MarkerRecord(CLOCK_LEAD_KEY, lead_s, b"")
-        backup.stored_records, records = records, dict(backup.state.records)
-        if record := records.pop(CLOCK_LEAD_KEY, None):
-            self._contacts.record_clock_lead(record.version)
-        self._changes.merge_records(records.values())
+        state, contacts = self.operator_state, self._contacts
+        contacts.record_clock_lead(state.exchange_clock_lead(contacts.clock_lead_s))
+        self._changes.read_registers(state.client.registers)
+        if state.has_read_all:  # Otherwise it would repeat what the holders have.
+            self._changes.write_registers(state.client.registers, state.writer)
+        state.poll(now)
 
     def _list_unverified_tiles(self) -> list[int]:
         return sorted(tile for s in self._subscriptions.values() for tile in s.unverified_tiles)
@@ -325,7 +322,6 @@ class Tablet(MeshNode):
         outdated_tiles |= contacts.list_backlog_tiles(
             lambda tile: subscriptions[tile_shards[tile]].contact_s or 0.0
         )
-        marker_deadline_s = self.marker_backup.get_resync_deadline()
         self._store.append_status(
             SwarmStatus(
                 now,
@@ -344,7 +340,7 @@ class Tablet(MeshNode):
                 contacts.priority_visit_s,
                 contacts.tile_visits.tobytes(),
                 max(
-                    *(backup.get_resync_deadline() for backup in self._backups.values()),
+                    self.operator_state.get_resync_deadline(),
                     *(s.get_resync_deadline() for s in subscriptions.values()),
                 ),
                 bytes(self._poses.radius_codes) if any(self._poses.radius_codes) else b"",
@@ -352,9 +348,8 @@ class Tablet(MeshNode):
                 unlocated_s=contacts.unlocated_s,
                 displaced_scouts=sorted(self._poses.displaced_scouts),
                 floor_visits=contacts.floor_visits.tobytes(),
-                marker_deadline_s=math.inf
-                if self.marker_backup.may_lack_records
-                else marker_deadline_s,
+                marker_deadline_s=math.inf if self.operator_state.is_fetching else 0.0,
+                markers_read_at=self.operator_state.stored_read_at,
                 unverified_tiles=self._list_unverified_tiles() if self._may_have_old_disk else [],
                 changed_cells=self._changes.changed_cells,
                 clock_lead_s=contacts.clock_lead_s,

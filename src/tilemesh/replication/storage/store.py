@@ -13,7 +13,6 @@ import msgspec
 
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.protocol.hardware import Disk
-from tilemesh.protocol.marker_messages import MarkerRecord
 from tilemesh.protocol.messages import Restored, Status, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import Configuration, Entry
@@ -92,8 +91,9 @@ SHARDS: Final = PartlyDurableTable(
 LOG: Final = DurableTable("log", "shard", "log_index", StoredEntry)
 OUTCOMES: Final = RecordTable("outcomes", "shard", "delta_id", OutcomeRecord)
 TILES: Final = RecordTable("tiles", "tile", "version", TileRecord)
-MARKERS: Final = DurableTable("markers", "slot", "key", MarkerRecord)
-TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, MARKERS, OWNER, CHECKPOINT)
+REGISTERS: Final = DurableTable("markers", "slot", "key", msgspec.Raw)
+"""`registers.holder` defines its slots."""
+TABLES: Final = (SHARDS, LOG, OUTCOMES, TILES, REGISTERS, OWNER, CHECKPOINT)
 DURABLE_TABLES: Final[dict[str, DurableTable[Any]]] = {
     table.name: table for table in TABLES if isinstance(table, DurableTable)
 }

@@ -1,9 +1,18 @@
-"""Markers and the priority region. A write is on disk before it is answered."""
+"""Markers and the priority region.
 
+A write is on the tablet's disk before it is answered. It gets 202 unless a quorum of drones has
+confirmed it too.
+"""
+
+import asyncio
+import time
 import unicodedata
+from collections.abc import Callable
+from dataclasses import replace
 from typing import Annotated, Any, Final
 
-from fastapi import APIRouter, Header, HTTPException, Path
+from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
+from fastapi.concurrency import run_in_threadpool
 from pydantic import AfterValidator, Field
 
 from tilemesh.viewer.annotations import PriorityRegion
@@ -15,15 +24,28 @@ from tilemesh.viewer.api.dependencies import (
     UnverifiedSnapshotDependency,
 )
 from tilemesh.viewer.floors import list_region_tiles
-from tilemesh.viewer.marker_records import Marker, MarkerKind
+from tilemesh.viewer.markers import Marker, MarkerKind
+from tilemesh.viewer.tablet_map import TabletMap
 
 MAX_TEXT_LENGTH: Final = 500
+MAX_AUTHOR_LENGTH: Final = 40
+PARTIAL_HEADER: Final = "Tilemesh-May-Be-Partial"
+_POLL_INTERVAL_S: Final = 0.1
 _LINE_BREAKS: Final = str.maketrans("\v\f\x85", "\n\n\n")
 """Word processors put these line breaks on the clipboard."""
-_CONFLICT_RESPONSES: Final[dict[int | str, dict[str, Any]]] = {
-    409: {"model": Marker, "description": "`revision` is outdated. The body is the current marker"}
+_Responses = dict[int | str, dict[str, Any]]
+_PENDING_RESPONSES: Final[_Responses] = {
+    202: {"description": "Pending: the tablet has stored it, but no quorum of drones has yet"}
 }
-_DELETED_RESPONSES: Final[dict[int | str, dict[str, Any]]] = {
+_CONFLICT_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
+    409: {
+        "model": Marker,
+        "description": "`revision` is outdated, or the marker has `conflicts`. "
+        "The body is the current marker",
+    },
+    503: {"description": "The id is unknown, and the tablet may lack markers"},
+}
+_DELETED_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
     410: {"description": "The marker of this `Idempotency-Key` has been deleted"}
 }
 
@@ -44,6 +66,10 @@ class MarkerContent(ApiModel):
     kind: MarkerKind = "note"
     text: Annotated[str, Field(max_length=MAX_TEXT_LENGTH), AfterValidator(_normalize_text)] = ""
     """Plain text, stored and shown verbatim."""
+    author: Annotated[str, Field(max_length=MAX_AUTHOR_LENGTH), AfterValidator(_normalize_text)] = (
+        ""
+    )
+    """A person or a team. Default: the tablet's name."""
 
 
 class NewMarker(MarkerContent):
@@ -57,6 +83,8 @@ class MarkerUpdate(MarkerContent):
     """Moves the marker, to `floor` if given. A move keeps an omitted `kind` or `text`."""
     revision: int | None = None
     """The revision that this update is based on. Default: overwrite any revision."""
+    resolves_conflicts: bool = False
+    """The author has seen the `conflicts` of `revision`, and this update replaces them too."""
 
 
 class Region(ApiModel):
@@ -66,16 +94,71 @@ class Region(ApiModel):
     corners: tuple[tuple[Coordinate, Coordinate], tuple[Coordinate, Coordinate]]
 
 
-@router.get("/markers")
+class _Confirmation:
+    """Waits on the event loop, so that pending writes occupy no worker thread."""
+
+    def __init__(
+        self,
+        response: Response,
+        timeout_s: Annotated[
+            float, Query(ge=0, le=60, description="How long to wait for a quorum, before 202.")
+        ] = 5.0,
+    ) -> None:
+        self._response, self._timeout_s = response, timeout_s
+
+    async def wait_for_quorum(self, is_saved: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + self._timeout_s
+        while not await run_in_threadpool(is_saved):
+            if time.monotonic() >= deadline:
+                self._response.status_code = 202
+                return
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+def _check_completeness(
+    tablet_map: MapDependency, snapshot: UnverifiedSnapshotDependency, response: Response
+) -> None:
+    """Runs before the read, since markers that arrive between the two make it only pessimistic."""
+    is_partial = snapshot.may_lack_markers or tablet_map.annotations.read_marker_list().is_damaged
+    response.headers[PARTIAL_HEADER] = str(is_partial).lower()
+
+
+def _check_marker_id(
+    tablet_map: MapDependency,
+    snapshot: UnverifiedSnapshotDependency,
+    clock: ClockDependency,
+    marker_id: MarkerId,
+) -> int:
+    if clock and snapshot.may_lack_markers and not tablet_map.annotations.read_entry(marker_id):
+        detail = f"the tablet may lack markers, and no drone has returned marker {marker_id} yet"
+        raise HTTPException(503, detail, {"Retry-After": "1"})
+    return marker_id
+
+
+ConfirmationDependency = Annotated[_Confirmation, Depends()]
+_CheckedMarkerId = Annotated[int, Depends(_check_marker_id)]
+
+
+def _is_marker_saved(tablet_map: TabletMap, marker_id: int) -> bool:
+    entry = tablet_map.annotations.read_entry(marker_id)
+    return entry is None or entry.is_saved
+
+
+def _get_author(tablet_map: TabletMap, content: MarkerContent) -> str:
+    return content.author.strip() or tablet_map.annotations.directory.resolve().name
+
+
+@router.get("/markers", dependencies=[Depends(_check_completeness)])
 def list_markers(tablet_map: MapDependency) -> list[Marker]:
-    """All markers, in the order of creation."""
+    """All markers, in the order of creation. See the header `Tilemesh-May-Be-Partial`."""
     return tablet_map.annotations.read_markers()
 
 
 @router.post("/markers", status_code=201, responses=_DELETED_RESPONSES)
-def add_marker(
+async def add_marker(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
+    confirmation: ConfirmationDependency,
     marker: NewMarker,
     idempotency_key: Annotated[str | None, Header(min_length=1, max_length=128)] = None,
 ) -> Marker:
@@ -85,13 +168,34 @@ def add_marker(
     """
     floor = tablet_map.get_floor(marker.floor).index
     tablet_map.check_position(*marker.position[:2])
-    return tablet_map.annotations.add_marker(
-        round(snapshot.t, 1), floor, marker.position, marker.kind, marker.text, idempotency_key
+    stored = await run_in_threadpool(
+        tablet_map.annotations.add_marker,
+        round(snapshot.t, 1),
+        floor,
+        marker.position,
+        marker.kind,
+        marker.text,
+        idempotency_key,
+        _get_author(tablet_map, marker),
     )
+
+    def is_saved() -> bool:
+        nonlocal stored
+        if entry := tablet_map.annotations.read_entry(stored.id):
+            stored = entry.marker or replace(stored, is_saved=entry.is_saved)
+        return stored.is_saved
+
+    await confirmation.wait_for_quorum(is_saved)
+    return stored
 
 
 @router.put("/markers/{marker_id}", status_code=204, responses=_CONFLICT_RESPONSES)
-def update_marker(tablet_map: MapDependency, marker_id: MarkerId, update: MarkerUpdate) -> None:
+async def update_marker(
+    tablet_map: MapDependency,
+    confirmation: ConfirmationDependency,
+    marker_id: _CheckedMarkerId,
+    update: MarkerUpdate,
+) -> None:
     """Replace the kind and the text of a marker, or move it."""
     if update.position:
         tablet_map.check_position(*update.position[:2])
@@ -100,29 +204,45 @@ def update_marker(tablet_map: MapDependency, marker_id: MarkerId, update: Marker
         if not update.position:
             raise ValueError(f"a move to floor {update.floor} requires a position")
     fields = update.model_dump(exclude_none=True, exclude_unset=bool(update.position))
-    if not tablet_map.annotations.update_marker(marker_id, **fields):
+    fields["author"] = _get_author(tablet_map, update)
+    if not await run_in_threadpool(tablet_map.annotations.update_marker, marker_id, **fields):
         raise HTTPException(404, f"marker {marker_id} does not exist")
+    await confirmation.wait_for_quorum(lambda: _is_marker_saved(tablet_map, marker_id))
 
 
 @router.delete("/markers/{marker_id}", status_code=204, responses=_CONFLICT_RESPONSES)
-def delete_marker(
-    tablet_map: MapDependency, marker_id: MarkerId, revision: int | None = None
+async def delete_marker(
+    tablet_map: MapDependency,
+    confirmation: ConfirmationDependency,
+    marker_id: _CheckedMarkerId,
+    revision: int | None = None,
+    resolves_conflicts: bool = False,
 ) -> None:
     """Delete a marker if it exists. With `revision`, only if it has not changed since."""
-    tablet_map.annotations.delete_marker(marker_id, revision)
+    await run_in_threadpool(
+        tablet_map.annotations.delete_marker,
+        marker_id,
+        revision,
+        resolves_conflicts=resolves_conflicts,
+    )
+    await confirmation.wait_for_quorum(lambda: _is_marker_saved(tablet_map, marker_id))
 
 
-@router.get("/priority-region")
+@router.get("/priority-region", dependencies=[Depends(_check_completeness)])
 def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
-    """The priority region and its tiles, or null."""
+    """The priority region and its tiles, or null. See the header `Tilemesh-May-Be-Partial`."""
     return tablet_map.annotations.read_priority_region()
 
 
-@router.put("/priority-region", responses={409: {"description": "The run has finished"}})
-def set_priority_region(
+@router.put(
+    "/priority-region",
+    responses=_PENDING_RESPONSES | {409: {"description": "The run has finished"}},
+)
+async def set_priority_region(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     clock: ClockDependency,
+    confirmation: ConfirmationDependency,
     region: Region,
 ) -> PriorityRegion:
     """Request the region's tiles first and at full quality. Replaces the previous region."""
@@ -134,11 +254,17 @@ def set_priority_region(
     if not tiles:
         raise ValueError(f"the region from {minimum} to {maximum} is outside the map")
     stored = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
-    tablet_map.annotations.write_priority_region(stored)
+    await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
+    await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)
     return stored
 
 
-@router.delete("/priority-region", status_code=204)
-def clear_priority_region(tablet_map: MapDependency) -> None:
+@router.delete("/priority-region", status_code=204, responses=_PENDING_RESPONSES)
+async def clear_priority_region(
+    tablet_map: MapDependency,
+    snapshot: UnverifiedSnapshotDependency,
+    confirmation: ConfirmationDependency,
+) -> None:
     """Return to the feed's normal order."""
-    tablet_map.annotations.write_priority_region(None)
+    await run_in_threadpool(tablet_map.annotations.write_priority_region, None, snapshot.t)
+    await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)

@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections.abc import Iterable
-from typing import Annotated, NoReturn
+from typing import Annotated, Final, NoReturn
 
 from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
@@ -12,6 +12,8 @@ from tilemesh.nodes.tablet.node import MAX_STATUS_AGE_S
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.tablet_map import TabletMap
+
+_MAX_MARKERS_AGE_S: Final = 20.0
 
 Coordinate = Annotated[float, Field(ge=-1e9, le=1e9)]
 
@@ -49,8 +51,8 @@ def _read_snapshot(
         return snapshot
     t = min(limit_s, max(snapshot.t, clock.get_time()))
     failure = clock.storage_failure if at_s is None else None
-    is_expired = at_s is None and snapshot.status and t >= snapshot.status.marker_deadline_s
-    is_fetching_markers = (snapshot.is_fetching_markers and not is_expired) or clock.is_resuming()
+    is_fetching_markers = snapshot.is_fetching_markers or clock.is_resuming()
+    markers_age_s = clock.get_time() - tablet_map.archive.get_markers_read_time()
     status_s = tablet_map.archive.get_last_status_time()
     is_earlier = clock.start_s and status_s < clock.start_s - MAX_STATUS_AGE_S
     has_unverified_disk = bool(is_earlier and clock.storage_failure)
@@ -59,6 +61,7 @@ def _read_snapshot(
         t=t,
         storage_failure=failure,
         is_fetching_markers=is_fetching_markers or has_unverified_disk,
+        has_stale_markers=markers_age_s > _MAX_MARKERS_AGE_S,
         has_unverified_disk=has_unverified_disk and at_s is None,
     )
 

@@ -161,10 +161,12 @@ def get_route(
     height_m = height_m or (1.5 if traveler == "person" else 0.5)
     body = BodySize(traveler, width_m, height_m, crosses_bridges)
     start_m = (start[0], start[1], start[2]) if start else None
-    markers = tablet_map.annotations.read_markers()
+    markers = [
+        v for marker in tablet_map.annotations.read_markers() for v in marker.list_versions()
+    ]
     hazards = {
-        marker.id: Hazard(marker.position, tablet_map.get_floor(marker.floor))
-        for marker in markers
+        index: Hazard(marker.position, tablet_map.get_floor(marker.floor))
+        for index, marker in enumerate(markers)
         if marker.kind == "hazard"
     }
     route = tablet_map.find_route(
@@ -172,8 +174,9 @@ def get_route(
     )
     states = tablet_map.get_trust(snapshot).states
     tiles = list(range(tablet_map.grid.tile_count)) if route.reason else route.tiles
+    hazard_ids = list(dict.fromkeys(markers[index].id for index in route.hazards))
     return RouteAnswer(
-        **vars(replace(route, tiles=tiles)),
+        **vars(replace(route, tiles=tiles, hazards=hazard_ids)),
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in tiles],
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),

@@ -15,7 +15,7 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND, list_source_tiles
-from tilemesh.viewer.marker_records import Marker
+from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
     compute_floor_observation_time,
@@ -130,12 +130,14 @@ class Status(ApiModel):
     stalled_regions: list[StalledRegion]
     markers: list[Marker]
     uncopied_marker_ids: list[int]
-    """The markers whose current revision too few replicas in contact have confirmed."""
+    """The markers whose current revision no quorum of drones has confirmed."""
     may_lack_markers: bool
-    """The markers' file was damaged, or a restarted tablet has not read enough of their copies."""
+    """No quorum of drones has been read since a restart or for 20 s, or the file was damaged."""
     changed_cell_count: int
     """The cells of announced changes, on which the list of decks depends."""
     priority_region: PriorityRegion | None
+    is_priority_region_saved: bool
+    """A quorum of drones has confirmed the region, or its removal."""
     priority_visit_s: float | None
     """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
 
@@ -216,11 +218,12 @@ def get_status(
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
-        may_lack_markers=marker_list.is_damaged or snapshot.is_fetching_markers,
+        may_lack_markers=marker_list.is_damaged or snapshot.may_lack_markers,
         changed_cell_count=(
             sum(map(len, snapshot.status.changed_cells.values())) if snapshot.status else 0
         ),
         priority_region=region,
+        is_priority_region_saved=tablet_map.annotations.is_priority_region_saved(),
         priority_visit_s=find_priority_visit_time(
             tablet_map.grid, snapshot, tablet_map.floors, region
         ),

@@ -1,6 +1,5 @@
 """The part of the map that one export holds."""
 
-import dataclasses
 import math
 from collections.abc import Iterator
 from functools import cached_property
@@ -19,7 +18,7 @@ from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
 from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval, mark_level_pixels
 from tilemesh.viewer.floor_warnings import find_gap_start, list_record_warnings
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
-from tilemesh.viewer.marker_records import Marker
+from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
@@ -61,9 +60,9 @@ class ExportContent:
         self.is_single_floor = floor is not None
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
         marker_list = tablet_map.annotations.read_marker_list()
-        self.markers = marker_list.markers
+        self.markers = [version for m in marker_list.markers for version in m.list_versions()]
         self.markers = self.list_markers(floor)
-        self.may_lack_markers = marker_list.is_damaged or snapshot.is_fetching_markers
+        self.may_lack_markers = marker_list.is_damaged or snapshot.may_lack_markers
         layers = range(tablet_map.grid.shape[2])
         if floor is not None:  # A face belongs to the floor that it faces, even from the next tile.
             interval_m = get_probe_interval(tablet_map.grid, self.floors[0])
@@ -182,7 +181,8 @@ class ExportContent:
             },
             "markers": [
                 {
-                    **dataclasses.asdict(marker),
+                    **{name: value for name, value in vars(marker).items() if name != "conflicts"},
+                    "has_conflicts": bool(marker.conflicts),
                     "position": self.convert_to_site(marker.position).tolist()
                     if is_offset_applied
                     else list(map(float, marker.position)),

@@ -16,7 +16,7 @@ from tilemesh.graphics.pictures import join_surfaces
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
-from tilemesh.viewer.marker_records import Marker
+from tilemesh.viewer.markers import Marker
 
 _Z_UP_TO_Y_UP: Final = np.array([[1, 0, 0, 0], [0, 0, 1, 0], [0, -1, 0, 0], [0, 0, 0, 1]], float)
 _TILES_PER_ATLAS: Final = 128
@@ -77,9 +77,8 @@ def write_glb(content: ExportContent, path: Path) -> None:
     if content.is_single_floor:
         _remove_ceilings(content, parts)
         for marker in content.markers:
-            meshes[f"{marker.kind.capitalize()} {marker.id}"] = _create_pin(
-                marker, content.map.grid
-            )
+            name = marker.label if marker.label not in meshes else f"{marker.label}.{len(meshes)}"
+            meshes[name] = _create_pin(marker, content.map.grid)
     for name, mesh in meshes.items():
         scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
     scene.export(path, "glb", tree_postprocessor=_set_materials)  # type: ignore[no-untyped-call]

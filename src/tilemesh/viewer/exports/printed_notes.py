@@ -13,7 +13,7 @@ from matplotlib.font_manager import FontProperties
 
 from tilemesh.viewer.exports.printed_page import LINE_PT, MARGIN_PT, PORTRAIT_PT, TITLE_PT, Page
 from tilemesh.viewer.exports.printed_text import wrap_paragraph
-from tilemesh.viewer.marker_records import Marker
+from tilemesh.viewer.markers import Marker
 
 _LINES_PER_PAGE: Final = int((PORTRAIT_PT[1] - 2 * MARGIN_PT - TITLE_PT) // LINE_PT)
 
@@ -63,10 +63,11 @@ def _write_line(page: Page, line: _Line) -> None:
 
 def _list_lines(marker: Marker) -> Iterator[_Line]:
     x, y, _ = marker.position
-    heading = (
-        f"{marker.kind.capitalize()} {marker.id}: floor {marker.floor}, x {x:.1f} m, y {y:.1f} m"
-    )
+    heading = f"{marker.label}: floor {marker.floor}, x {x:.1f} m, y {y:.1f} m"
     yield _Line(marker, f"{heading}, marked at {format_clock(marker.t)}", is_heading=True)
-    for paragraph in marker.text.expandtabs(4).splitlines():
+    signature = ", ".join(filter(None, (marker.author, marker.written_at)))
+    if marker.conflicts:
+        signature = f"One of {len(marker.conflicts) + 1} conflicting versions. {signature}"
+    for paragraph in *marker.text.expandtabs(4).splitlines(), *signature.splitlines():
         for text in wrap_paragraph(paragraph, FontProperties()):
             yield _Line(marker, text)

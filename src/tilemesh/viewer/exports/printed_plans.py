@@ -73,7 +73,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
     buffer = io.BytesIO()  # After a failed write, Matplotlib raises zlib.error instead of OSError.
     with (
         matplotlib.rc_context(_SETTINGS),
-        use_fonts(site + "".join(marker.text for marker in content.markers)),
+        use_fonts(site + "".join(marker.text + marker.author for marker in content.markers)),
         PdfPages(buffer, metadata={"Title": f"Floor plans: {site}"}) as pdf,
     ):
         notes = NoteList(content.markers)
@@ -237,7 +237,7 @@ def _list_symbols(content: ExportContent, floor: Floor) -> list[Symbol]:
         symbols.append(Symbol(layout.entrance[:2], "Entrance", "Entrance"))
     for marker in content.markers:
         kind = marker.kind.capitalize()
-        label = f"{kind} {marker.id}"
+        label = marker.label
         if marker.floor == floor.index:
             deck = content.map.select_plan(content.snapshot, base, marker.position[2]).floor.deck
             height_m = content.map.measure_height(content.snapshot, floor, marker.position)[0]

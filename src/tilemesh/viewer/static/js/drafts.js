@@ -1,18 +1,25 @@
-// Markers as the operator edits them. A draft stays in local storage until the tablet has it.
+// Markers as the operator edits them. A draft stays in local storage until drones have saved it.
 //
 // A draft has a marker's `floor`, `position`, `kind` and `text`, and:
 // - `key`: its storage key, and the idempotency key of the request that creates its marker;
 // - `base`: the stored marker that it changes, or null;
 // - `attempts`: the contents that it has sent, to recognize its own write after a lost reply;
+// - `pending`: null, or the marker that the tablet holds while no quorum has confirmed it;
+// - `isDeletion`: the pending write deletes that marker;
 // - `problem`: why it is still unsaved after an attempt, or null.
 
 import { fetchJson, sendRequest } from "./api.js";
+import { listVersions } from "./markers.js";
 import { state } from "./store.js";
 import { containsEdit, mergeTexts } from "./text_merge.js";
 
 const STORAGE_PREFIX = "tilemesh.draft.1.";
 const SAVE_TIMEOUT_MS = 15_000;
 const DEFAULT_KIND = "victim";
+const AUTHOR_KEY = "tilemesh.author";
+const PENDING_STATUS = 202;
+/** The page asks again instead of waiting for the quorum. */
+const NO_WAIT = { timeout_s: 0 };
 
 function createKey() {
   // `randomUUID` requires HTTPS on any address but loopback.
@@ -29,21 +36,43 @@ function encodeContent(marker) {
   return JSON.stringify(getContent(marker));
 }
 
+export function getAuthor() {
+  return localStorage.getItem(AUTHOR_KEY) ?? "";
+}
+
+export function setAuthor(author) {
+  localStorage.setItem(AUTHOR_KEY, author.toWellFormed().replace(/\p{Cc}/gu, " "));
+}
+
+/** Returns the marker's content, with the texts of all its versions. */
+function combineVersions(marker) {
+  const texts = listVersions(marker).map((version) => getContent(version).text);
+  return { ...getContent(marker), text: [...new Set(texts)].filter(Boolean).join("\n") };
+}
+
+/** The editor shows all versions of its marker, so a write may replace them all. */
+function getPrecondition({ revision, conflicts }) {
+  return { revision, resolves_conflicts: Boolean(conflicts?.length) };
+}
+
+function listContents(marker) {
+  return marker ? listVersions(marker).map(encodeContent) : [];
+}
+
 /** `base` is the marker to edit, or null for a new marker at `point`. */
 export function createDraft(base, point) {
-  const content = getContent(base ?? { ...point, kind: DEFAULT_KIND, text: "" });
-  return { ...content, key: createKey(), base, attempts: [], problem: null };
+  const content = combineVersions(base ?? { ...point, kind: DEFAULT_KIND, text: "" });
+  return { ...content, key: createKey(), base, attempts: [], pending: null, problem: null };
 }
 
 export function hasChanges(draft) {
-  if (draft.attempts.length) return true;
-  if (draft.base) return encodeContent(draft) !== encodeContent(draft.base);
-  return draft.text !== "" || draft.kind !== DEFAULT_KIND;
+  if (!draft.base || draft.attempts.length || draft.pending) return true;
+  return encodeContent(draft) !== encodeContent(combineVersions(draft.base));
 }
 
 /** Each draft has its own entry, so that tabs do not overwrite each other's. */
 export function storeDraft(draft) {
-  if (draft.base && !hasChanges(draft)) return removeDraft(draft);
+  if (!hasChanges(draft)) return removeDraft(draft);
   localStorage.setItem(draft.key, JSON.stringify({ missionId: state.layout.mission_id, draft }));
 }
 
@@ -57,7 +86,8 @@ function decodeDraft(value) {
   // The id of a finished run extends that of its live mission.
   if (state.layout.mission_id.startsWith(missionId)) return draft;
   const problem = "This note is from an earlier mission or replay. Tap its position on the map.";
-  return { ...draft, floor: null, position: null, base: null, attempts: [], problem };
+  const unsent = { base: null, attempts: [], pending: null, isDeletion: false };
+  return { ...draft, ...unsent, floor: null, position: null, problem };
 }
 
 export function loadDrafts() {
@@ -76,19 +106,18 @@ export function watchOtherTabs(callback) {
 
 /** Returns the marker that the tablet holds after the request, or null if it has been deleted. */
 async function sendContent({ key, base }, content) {
-  const options = { method: "POST", body: content, timeoutMs: SAVE_TIMEOUT_MS };
+  const body = { ...content, author: getAuthor() };
+  const options = { method: "POST", query: NO_WAIT, body, timeoutMs: SAVE_TIMEOUT_MS };
   try {
     const headers = { "Idempotency-Key": key };
     if (!base) return await fetchJson("markers", { ...options, headers });
     const { id, revision } = base;
-    const body = { ...content, revision };
-    await sendRequest(`markers/${id}`, { ...options, method: "PUT", body });
-    return { ...base, ...content, revision: revision + 1 };
+    Object.assign(body, getPrecondition(base));
+    const { status } = await sendRequest(`markers/${id}`, { ...options, method: "PUT" });
+    const isSaved = status !== PENDING_STATUS;
+    return { ...base, ...content, revision: revision + 1, conflicts: [], is_saved: isSaved };
   } catch (error) {
     if (error.status === 404 || error.status === 410) return null;
-    const { markers, may_lack_markers: mayLackMarkers } = state.status;
-    const isLost = base && !mayLackMarkers && !markers.some(({ id }) => id === base.id);
-    if (error.status === 503 && isLost) return null;
     if (error.status === 409) return error.body;
     throw error;
   }
@@ -96,7 +125,7 @@ async function sendContent({ key, base }, content) {
 
 /** Applies the draft's changes to `marker`, and returns sentences on what else differs. */
 function rebaseDraft(draft, marker) {
-  const [base, remote] = [draft.base && getContent(draft.base), getContent(marker)];
+  const [base, remote] = [draft.base && combineVersions(draft.base), combineVersions(marker)];
   const differences = [];
   const mergeFields = (names, description) => {
     const [before, theirs, ours] = [base, remote, draft].map((content) =>
@@ -121,37 +150,85 @@ function rebaseDraft(draft, marker) {
       : sentTexts.findLast((text) => containsEdit(remote.text, base?.text ?? "", text));
   const baseText = storedText ?? sharedText ?? base?.text ?? null;
   draft.text = mergeTexts(baseText, getContent(draft).text, remote.text);
-  Object.assign(draft, { base: marker, attempts: [] });
+  Object.assign(draft, { base: marker, attempts: [], pending: null });
   return differences;
 }
 
-/** Stores the draft's content on the tablet. Throws after a conflict, with the draft updated. */
+export class ConflictError extends Error {}
+
+/** Returns whether `marker` has the content `encoded`, as the result of this draft's write. */
+function hasWrite(marker, draft, encoded) {
+  const isNewVersion = !marker.conflicts?.length || !listContents(draft.base).includes(encoded);
+  return isNewVersion && listContents(marker).includes(encoded);
+}
+
+/**
+ * Stores the draft's content on the tablet, and sets `pending` unless a quorum has it. It can be
+ * repeated. Throws a ConflictError after a conflict, with the draft updated.
+ */
 export async function submitDraft(draft) {
   const [content, encoded] = [getContent(draft), encodeContent(draft)];
-  draft.attempts.push(encoded);
+  if (draft.attempts.filter((attempt) => attempt === encoded).length < 2) {
+    draft.attempts.push(encoded);
+  }
   storeDraft(draft);
   let marker = await sendContent(draft, content);
-  const stored = marker && encodeContent(marker);
   // Revisions skip numbers after the tablet's restart, so the base itself can be a conflict.
-  const ownContents = [...draft.attempts, draft.base && encodeContent(draft.base)];
-  // A lower revision is no other operator's edit: the tablet has started with an old disk.
-  const isRolledBack = marker?.revision < draft.base?.revision;
-  if (marker && stored !== encoded && (isRolledBack || ownContents.includes(stored))) {
+  const seenContents = [...draft.attempts, ...listContents(draft.base)];
+  const isSeen = listContents(marker).every((version) => seenContents.includes(version));
+  if (marker && isSeen && !hasWrite(marker, draft, encoded)) {
     draft.base = marker;
     marker = await sendContent(draft, content);
   }
   if (!marker) {
     removeDraft(draft); // The tablet never adds a second marker for one key.
-    Object.assign(draft, { base: null, key: createKey() });
-    throw new Error(
+    Object.assign(draft, { base: null, key: createKey(), pending: null });
+    throw new ConflictError(
       "someone else has deleted it, or the tablet has lost it. " +
         "Save again to keep your text as a new marker",
     );
   }
-  if (encodeContent(marker) !== encoded) {
-    const sentences = ["someone else has changed it.", ...rebaseDraft(draft, marker)];
-    if (!hasChanges(draft)) return;
-    throw new Error([...sentences, "Check the combined note and save again"].join(" "));
+  if (hasWrite(marker, draft, encoded)) {
+    // Text that was typed since the request must not be sent by an automatic repetition.
+    const isUnchanged = encodeContent(draft) === encoded;
+    draft.pending = isUnchanged && !marker.is_saved ? marker : null;
+    // The base omits other versions, and has no revision then, since the editor has not shown them.
+    const revision = marker.conflicts?.length ? 0 : marker.revision;
+    const base = { ...marker, ...content, conflicts: [], revision };
+    if (marker.is_saved) Object.assign(draft, { base, attempts: [] });
+    return;
   }
-  Object.assign(draft, { base: marker, attempts: [] });
+  // A lower revision does not continue the base: the tablet has started with an old disk.
+  if (marker.revision < draft.base?.revision) {
+    Object.assign(draft, { base: marker, pending: null });
+    const { kind, text } = combineVersions(marker);
+    throw new ConflictError(
+      `the tablet has another version, a ${kind}: "${text}". Save again to replace it`,
+    );
+  }
+  const sentences = ["someone else has changed it.", ...rebaseDraft(draft, marker)];
+  if (!hasChanges(draft)) return;
+  throw new ConflictError([...sentences, "Check the combined note and save again"].join(" "));
+}
+
+/** Deletes the marker as the draft has shown it. Sets `pending` and throws like `submitDraft`. */
+export async function submitDeletion(draft) {
+  const shown = draft.pending ?? draft.base;
+  const sendDeletion = (marker) =>
+    sendRequest(`markers/${marker.id}`, {
+      method: "DELETE",
+      query: { ...NO_WAIT, ...getPrecondition(marker) },
+      timeoutMs: SAVE_TIMEOUT_MS,
+    });
+  const handleConflict = (error) => {
+    if (error.status !== 409) throw error;
+    const marker = error.body;
+    const isSeen = listContents(marker).every((version) => listContents(shown).includes(version));
+    if (isSeen) return sendDeletion(marker).catch(handleConflict);
+    const differences = rebaseDraft(Object.assign(draft, { isDeletion: false }), marker);
+    const sentences = ["someone else has changed it.", ...differences, "Check it first"];
+    throw new ConflictError(sentences.join(" "));
+  };
+  const isPending = (await sendDeletion(shown).catch(handleConflict)).status === PENDING_STATUS;
+  Object.assign(draft, { isDeletion: true, pending: isPending ? shown : null });
 }

@@ -60,7 +60,15 @@ function* listNotices() {
     yield* listContactNotices(status); // Contacts are not stored during a storage failure.
   }
   if (status.may_lack_markers) {
-    yield ["error", "After a restart or damage to their file, markers and hazards may be missing."];
+    yield [
+      "error",
+      "After a restart, an outage or damage to their file, markers and hazards may be missing.",
+    ];
+  }
+  const conflictCount = status.markers.filter((marker) => marker.conflicts?.length).length;
+  if (conflictCount) {
+    const subject = formatCount(conflictCount, "marker");
+    yield ["error", `Conflicting edits of ${subject}. Open Markers to resolve them.`];
   }
   const agesS = status.floor_observed_s.map((t) => getUnobservedAge([t]));
   const unobservedFloors = [...agesS.keys()].filter((floor) => agesS[floor]);

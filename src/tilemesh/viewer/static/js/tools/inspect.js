@@ -12,13 +12,13 @@ import {
 } from "../dom.js";
 import { formatArea, formatClearance, formatDuration, formatShare } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
+import { formatLabel, listAllVersions } from "../markers.js";
 import { findDeckSide, findMarkerSide, isOnPlan, readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
 import { createUnseenSpaceCard } from "../panels/unseen_spaces.js";
 import { showPoint } from "../views/stage.js";
-import { MARKER_KINDS } from "../views/symbols.js";
 
 const MARKER_RADIUS_M = 2;
 const QUALITY_LABELS = {
@@ -114,11 +114,11 @@ function createMarkerCards({ floor, position: [x, y] }) {
     Math.hypot(marker.position[0] - x, marker.position[1] - y) <= MARKER_RADIUS_M;
   const isOnLevel = (marker) =>
     marker.floor === floor || (floor === state.floor && isOnPlan(marker.position));
-  return state.status.markers
+  return listAllVersions()
     .filter((marker) => isNear(marker) && isOnLevel(marker))
     .map((marker) => {
       const note = createElement("p", { className: "note", dir: "auto" }, marker.text);
-      const title = [`${MARKER_KINDS[marker.kind].label} ${marker.id}`, findMarkerSide(marker)];
+      const title = [formatLabel(marker), findMarkerSide(marker)];
       return createCard("", title.filter(Boolean).join(", "), note);
     });
 }

@@ -1,6 +1,6 @@
 // Adds, edits, moves and deletes markers. Drafts are listed until they are saved or cancelled.
 
-import { runAction, sendRequest } from "../api.js";
+import { runAction } from "../api.js";
 import {
   createElement,
   createHint,
@@ -10,20 +10,72 @@ import {
   updateChildren,
 } from "../dom.js";
 import {
+  ConflictError,
   createDraft,
   hasChanges,
   loadDrafts,
   removeDraft,
   storeDraft,
+  submitDeletion,
   submitDraft,
   watchOtherTabs,
 } from "../drafts.js";
 import { formatClock, formatCount } from "../format.js";
+import {
+  formatLabel,
+  formatNumber,
+  formatSignature,
+  listAllVersions,
+  listVersions,
+} from "../markers.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
-import { showPoint } from "../views/stage.js";
+import { getActiveView, showPoint } from "../views/stage.js";
 import { MARKER_KINDS } from "../views/symbols.js";
 import { createEditor, describeDraft } from "./marker_editor.js";
+
+const TAP_RADIUS_PX = 20;
+const CONFIRMATION_INTERVAL_MS = 1000;
+
+/** Returns the marker on the current floor whose symbol is nearest to `point`, if it is tapped. */
+function findTappedMarker({ floor, position }) {
+  const view = getActiveView();
+  const tap = view.projectPoint(position);
+  const measureDistance = (marker) => {
+    const symbol = marker.floor === floor && view.projectPoint(marker.position);
+    return tap && symbol ? Math.hypot(symbol[0] - tap[0], symbol[1] - tap[1]) : Infinity;
+  };
+  const markers = listAllVersions().filter((marker) => measureDistance(marker) <= TAP_RADIUS_PX);
+  return markers.sort((a, b) => measureDistance(a) - measureDistance(b))[0];
+}
+
+function getMarkerId({ base, pending }) {
+  return (pending ?? base)?.id;
+}
+
+/** Returns whether the tablet lists the marker of a pending draft, which then needs no own row. */
+function isListed(draft) {
+  const markers = state.status?.markers ?? [];
+  return draft.pending && !draft.isDeletion && markers.some(({ id }) => id === draft.pending.id);
+}
+
+function describeMarker(marker) {
+  const { floor, t, conflicts, is_saved: isSaved } = marker;
+  const parts = [
+    formatLabel(marker),
+    `floor ${floor}`,
+    formatClock(t),
+    formatSignature(marker),
+    conflicts?.length && `${conflicts.length + 1} conflicting versions`,
+    isSaved === false && "pending, not on the drones yet",
+  ];
+  return parts.filter(Boolean).join(" · ");
+}
+
+function describeUnsavedDraft(draft) {
+  const prefix = draft.pending ? `Pending${draft.isDeletion ? " deletion" : ""}` : "Not saved";
+  return `${prefix}: ${describeDraft(draft)}`;
+}
 
 function createRow({ kind, text }, title, properties) {
   const row = createElement("button", properties, title);
@@ -39,6 +91,7 @@ export class MarkerTool {
   #savingDrafts = new Set();
   #openedDraft = [...this.#drafts].find((draft) => draft.key === state.draftKey);
   #isMoving = false;
+  #confirmation = null;
   label = "Markers";
   panel = createStack(this.#editor, this.#list);
 
@@ -47,6 +100,7 @@ export class MarkerTool {
     watchState(["tool"], () => this.#selectPoint());
     watchState(["status", "tool"], () => this.#renderList());
     watchOtherTabs((key, stored) => this.#adoptDraft(key, stored));
+    this.#confirmDrafts();
   }
 
   #adoptDraft(key, stored) {
@@ -57,19 +111,33 @@ export class MarkerTool {
     this.#renderList();
   }
 
-  /** A tap positions a new marker until it has a note. After that it saves it, and starts the next. */
+  /**
+   * A tap on a marker opens it. Any other positions a new marker until it has a note, and then
+   * saves it and starts the next.
+   */
   handlePick({ floor, position }) {
     const draft = this.#openedDraft;
     if (draft && isDoubleTap()) return;
-    const isBlank = draft && !draft.base && !draft.text && !draft.attempts.length;
+    const isUnsent = draft && !draft.base && !draft.attempts.length;
     const isMoved = draft?.base && String(draft.position) !== String(draft.base.position);
-    if (draft && (this.#isMoving || isMoved || !draft.position || isBlank)) {
-      storeDraft(Object.assign(draft, { floor, position, problem: null }));
+    const marker = findTappedMarker({ floor, position });
+    const isBlank = isUnsent && !draft.text;
+    if (draft && (this.#isMoving || isMoved || !draft.position || (isBlank && !marker))) {
+      this.#changeDraft(draft, { floor, position, problem: null });
       return this.#openDraft(draft);
     }
-    this.#openDraft(createDraft(null, { floor, position }));
-    storeDraft(this.#openedDraft);
-    if (draft && !draft.base && !draft.attempts.length) this.#saveDraft(draft);
+    if (marker) {
+      this.#openMarker(marker.id);
+    } else {
+      this.#openDraft(createDraft(null, { floor, position }));
+      storeDraft(this.#openedDraft);
+    }
+    if (isUnsent && !isBlank) this.#saveDraft(draft);
+  }
+
+  /** A changed draft is sent only by Save. */
+  #changeDraft(draft, changes) {
+    storeDraft(Object.assign(draft, changes, { pending: null, isDeletion: false }));
   }
 
   /** Closes the editor if `draft` is null. The previous draft is kept if it has changes. */
@@ -90,7 +158,7 @@ export class MarkerTool {
 
   #openMarker(markerId) {
     const marker = state.status.markers.find(({ id }) => id === markerId);
-    const draft = [...this.#drafts].filter(hasChanges).find(({ base }) => base?.id === markerId);
+    const draft = [...this.#drafts].filter(hasChanges).find((d) => getMarkerId(d) === markerId);
     this.#openDraft(draft ?? createDraft(marker));
   }
 
@@ -108,14 +176,33 @@ export class MarkerTool {
   }
 
   async #saveDraft(draft) {
+    draft.isDeletion = false;
+    await this.#runWrite(draft, "The marker was not saved", submitDraft);
+  }
+
+  async #deleteMarker(draft) {
+    const marker = draft.pending ?? draft.base;
+    const texts = listVersions(marker).map(({ text }) => text);
+    if (!confirm(`Delete marker ${formatNumber(marker)}?\n\n${texts.join("\n")}`)) return;
+    await this.#runWrite(draft, "The marker was not deleted", submitDeletion);
+  }
+
+  async #runWrite(draft, failure, submit) {
+    await this.#confirmation; // An earlier write of the draft must not overtake this one.
     this.#savingDrafts.add(draft);
     draft.problem = null;
     this.#renderEditor();
-    const isSaved = await runAction("The marker was not saved", () => submitDraft(draft));
+    const isWritten = await runAction(failure, () => submit(draft));
     this.#savingDrafts.delete(draft);
-    draft.problem = isSaved ? null : state.error;
+    draft.problem = isWritten ? null : state.error;
+    if (isWritten && draft.pending && draft === this.#openedDraft) this.#openDraft(null);
+    this.#settleDraft(draft);
+  }
+
+  #settleDraft(draft) {
     // The draft also has changes if the operator has typed on since the request was sent.
-    if (this.#drafts.has(draft) && hasChanges(draft)) storeDraft(draft);
+    const isDone = draft.isDeletion ? !draft.pending : !hasChanges(draft);
+    if (this.#drafts.has(draft) && (draft.problem || !isDone)) storeDraft(draft);
     else this.#discardDraft(draft);
     if (draft === this.#openedDraft) {
       updateState({ draftKey: draft.key });
@@ -125,15 +212,28 @@ export class MarkerTool {
     refreshStatus();
   }
 
-  async #deleteMarker(draft) {
-    const { id, revision, text } =
-      state.status.markers.find((marker) => marker.id === draft.base.id) ?? draft.base;
-    if (!confirm(`Delete marker ${id}?\n\n${text}`)) return;
-    const isDeleted = await runAction("The marker was not deleted", () =>
-      sendRequest(`markers/${id}`, { method: "DELETE", query: { revision } }),
-    );
-    if (isDeleted) this.#discardDraft(draft);
-    refreshStatus();
+  /** Repeats each pending write that the tablet has saved or lost, except that of the editor. */
+  async #confirmDrafts() {
+    for (const draft of this.#drafts) {
+      const isBusy = draft === this.#openedDraft || this.#savingDrafts.has(draft);
+      const marker = state.status?.markers.find(({ id }) => id === draft.pending?.id);
+      const isWaiting = marker?.is_saved === false && !draft.isDeletion;
+      if (draft.pending && state.status && !isBusy && !isWaiting) {
+        await (this.#confirmation = this.#repeatWrite(draft));
+      }
+    }
+    setTimeout(() => this.#confirmDrafts(), CONFIRMATION_INTERVAL_MS);
+  }
+
+  async #repeatWrite(draft) {
+    try {
+      await (draft.isDeletion ? submitDeletion : submitDraft)(draft);
+    } catch (error) {
+      if (!(error instanceof ConflictError)) return;
+      draft.problem = `${describeDraft(draft)} was not changed: ${error.message}.`;
+      updateState({ error: draft.problem });
+    }
+    this.#settleDraft(draft);
   }
 
   #selectPoint() {
@@ -147,7 +247,11 @@ export class MarkerTool {
     if (!draft) return this.#editor.replaceChildren(createHint("Tap the map to add a marker."));
     const mode = { isSaving: this.#savingDrafts.has(draft), isMoving: this.#isMoving };
     const editor = createEditor(draft, mode, {
-      changeDraft: (changes) => storeDraft(Object.assign(draft, changes)),
+      changeDraft: (changes) => this.#changeDraft(draft, changes),
+      replaceDraft: (content) => {
+        this.#changeDraft(draft, content);
+        this.#renderEditor();
+      },
       saveDraft: () => this.#saveDraft(draft),
       cancelDraft: () => this.#cancelDraft(draft),
       deleteMarker: () => this.#deleteMarker(draft),
@@ -162,26 +266,28 @@ export class MarkerTool {
   }
 
   #renderList() {
-    const drafts = [...this.#drafts].filter((draft) => draft !== this.#openedDraft);
+    const drafts = [...this.#drafts].filter((d) => d !== this.#openedDraft && !isListed(d));
     const draftRows = drafts.map((draft) =>
-      createRow(draft, `Not saved: ${describeDraft(draft)}`, {
+      createRow(draft, describeUnsavedDraft(draft), {
         className: "row draft",
         value: draft.key,
         onclick: () => this.#openDraft(draft),
       }),
     );
-    const markerRows = (state.status?.markers ?? []).map((marker) => {
-      const { id, kind, floor, t } = marker;
-      const isUncopied = state.layout.is_live && state.status.uncopied_marker_ids.includes(id);
-      const title =
-        `${MARKER_KINDS[kind].label} ${id} · floor ${floor} · ${formatClock(t)}` +
-        (isUncopied ? " · too few copies on drones yet" : "");
-      return createRow(marker, title, { className: "row", onclick: () => this.#openMarker(id) });
-    });
+    const markerRows = (state.status?.markers ?? []).map((marker) =>
+      createRow(marker, describeMarker(marker), {
+        className: "row",
+        onclick: () => this.#openMarker(marker.id),
+      }),
+    );
     updateChildren(this.#list, ...draftRows, ...markerRows.reverse());
     const unsaved = [...this.#drafts].filter(hasChanges);
-    updateState({ drafts: unsaved.filter((draft) => draft.position) });
-    const count = unsaved.length;
-    getElement("unsaved").textContent = count ? `${formatCount(count, "marker")} not saved` : "";
+    updateState({ drafts: unsaved.filter((d) => d.position && !d.isDeletion && !isListed(d)) });
+    const pendingCount = unsaved.filter((draft) => draft.pending).length;
+    const counts = { "not saved": unsaved.length - pendingCount, pending: pendingCount };
+    getElement("unsaved").textContent = Object.entries(counts)
+      .filter(([, count]) => count)
+      .map(([name, count]) => `${formatCount(count, "marker")} ${name}`)
+      .join(", ");
   }
 }

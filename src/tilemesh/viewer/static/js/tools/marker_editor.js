@@ -1,17 +1,60 @@
 // The form for one draft of a marker.
 
-import { createButton, createChoiceField, createElement, createStack } from "../dom.js";
+import {
+  createButton,
+  createCard,
+  createChoiceField,
+  createElement,
+  createHint,
+  createStack,
+} from "../dom.js";
+import { getAuthor, setAuthor } from "../drafts.js";
 import { formatCount } from "../format.js";
+import { formatNumber, formatSignature, listVersions } from "../markers.js";
 import { MARKER_KINDS } from "../views/symbols.js";
 
 const MAX_TEXT_LENGTH = 500;
+const MAX_AUTHOR_LENGTH = 40;
 const KINDS = Object.entries(MARKER_KINDS).map(([kind, { label }]) => [kind, label]);
 
-export function describeDraft({ base, floor }) {
-  return (base ? `Marker ${base.id}` : "New marker") + (floor === null ? "" : ` · floor ${floor}`);
+export function describeDraft({ base, pending, floor }) {
+  const marker = pending ?? base;
+  const name = marker ? `Marker ${formatNumber(marker)}` : "New marker";
+  return name + (floor === null ? "" : ` · floor ${floor}`);
 }
 
-/** `actions` has `changeDraft(changes)`, and a handler for each button. */
+function createVersionCard(version, actions) {
+  const { floor, position, kind, text } = version;
+  const [x, y] = position.map((value) => value.toFixed(1));
+  return createCard(
+    "warning",
+    formatSignature(version) || "Unknown author",
+    createHint(`${MARKER_KINDS[kind].label} · floor ${floor}, x ${x}, y ${y} m`),
+    createElement("p", { className: "note", dir: "auto" }, text),
+    createButton("Use this version", () => actions.replaceDraft({ floor, position, kind, text })),
+  );
+}
+
+function createConflictList(marker, actions) {
+  return createStack(
+    createHint("These versions were written without knowing of each other. Save replaces all."),
+    ...listVersions(marker).map((version) => createVersionCard(version, actions)),
+  );
+}
+
+function createAuthorField() {
+  return createElement("input", {
+    type: "text",
+    value: getAuthor(),
+    maxLength: MAX_AUTHOR_LENGTH,
+    dir: "auto",
+    ariaLabel: "Author",
+    placeholder: "Your name or team",
+    oninput: (event) => setAuthor(event.target.value),
+  });
+}
+
+/** `actions` has `changeDraft(changes)`, `replaceDraft(content)`, and a handler for each button. */
 export function createEditor(draft, { isSaving, isMoving }, actions) {
   const text = createElement("textarea", {
     value: draft.text,
@@ -41,7 +84,9 @@ export function createEditor(draft, { isSaving, isMoving }, actions) {
     validateDraft();
   };
   validateDraft();
+  const marker = draft.pending ?? draft.base;
   return createStack(
+    marker?.conflicts?.length && createConflictList(marker, actions),
     createChoiceField(describeDraft(draft), KINDS, draft.kind, (kind) =>
       actions.changeDraft({ kind }),
     ),
@@ -53,7 +98,8 @@ export function createEditor(draft, { isSaving, isMoving }, actions) {
       saveButton,
       createButton("Cancel", actions.cancelDraft),
       moveButton,
-      draft.base && createButton("Delete", actions.deleteMarker, "danger"),
+      marker && createButton("Delete", actions.deleteMarker, "danger"),
     ),
+    createAuthorField(),
   );
 }

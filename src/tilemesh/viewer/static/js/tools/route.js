@@ -20,6 +20,7 @@ import {
 } from "../format.js";
 import { TileState, findFloor } from "../grid.js";
 import { getUnobservedAge } from "../observation.js";
+import { formatNumber, listAllVersions } from "../markers.js";
 import { state, updateState, watchState } from "../store.js";
 import { getContentKey, selectFloor } from "../sync.js";
 import { createTask } from "../tasks.js";
@@ -48,7 +49,13 @@ function getStart({ start, body }) {
 }
 
 function getHazardKey() {
-  return JSON.stringify(state.status.markers.filter((marker) => marker.kind === "hazard"));
+  const hazards = listAllVersions().filter((marker) => marker.kind === "hazard");
+  return JSON.stringify(hazards.map(({ id, floor, position }) => [id, floor, position]));
+}
+
+function formatHazardNumbers(ids) {
+  const findMarker = (id) => state.status.markers.find((marker) => marker.id === id);
+  return ids.map((id) => formatNumber(findMarker(id) ?? {})).join(", ");
 }
 
 async function fetchRoute(target) {
@@ -82,10 +89,10 @@ function measureDistance([x, y], [otherX, otherY]) {
 
 /** Yields a sentence for each reason to distrust the route, other than an unavoidable hazard. */
 function* listWarnings(route, target) {
-  for (const { id, kind, floor, position } of state.status.markers) {
+  for (const { id, kind, floor, position } of listAllVersions()) {
     const distanceM = measureDistance(position, target.position);
     if (kind === "hazard" && floor === target.floor && distanceM <= NEARBY_RADIUS_M) {
-      yield `Hazard ${id} is ${formatLength(distanceM)} from the target.`;
+      yield `Hazard ${formatHazardNumbers([id])} is ${formatLength(distanceM)} from the target.`;
     }
   }
   if (route.hazardKey !== getHazardKey()) yield "A hazard has changed. Finding the route again…";
@@ -144,7 +151,8 @@ function createRouteCard(route) {
   return createCard(
     route.hazards.length ? "bad" : warnings.length ? "warning" : "good",
     `Route: ${formatLength(route.length_m)}`,
-    route.hazards.length && createHint(`No route avoids hazard ${route.hazards.join(", ")}.`),
+    route.hazards.length &&
+      createHint(`No route avoids hazard ${formatHazardNumbers(route.hazards)}.`),
     ...warnings.map(createHint),
     ageS && createHint(`Parts have not been seen for ${formatDuration(ageS)}.`),
     createDefinitionList({

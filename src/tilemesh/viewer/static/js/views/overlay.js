@@ -4,6 +4,7 @@
 // `isFloorShown(floor)`.
 
 import { formatClearance, formatClock, formatLength } from "../format.js";
+import { formatLabel, listAllVersions } from "../markers.js";
 import { findDeckSide, findMarkerSide, findPointFloor, isOnPlan } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
@@ -61,9 +62,9 @@ export class Overlay {
     if (state.routeTarget) this.#drawRouteSymbols(state.route, state.routeTarget);
     this.#drawMeasurement(state.measurement);
     if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
-    for (const marker of status.markers) {
-      const { label, color } = MARKER_KINDS[marker.kind];
-      this.#drawPoint(drawDot, marker, color, `${label} ${marker.id}`, findMarkerSide(marker));
+    for (const marker of listAllVersions()) {
+      const { color } = MARKER_KINDS[marker.kind];
+      this.#drawPoint(drawDot, marker, color, formatLabel(marker), findMarkerSide(marker));
     }
     for (const draft of state.drafts) {
       this.#drawPoint(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");

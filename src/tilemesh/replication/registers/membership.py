@@ -1,0 +1,64 @@
+"""Which replicas are holders."""
+
+from collections import Counter
+from collections.abc import Iterable
+from typing import Final, NamedTuple
+
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.registers.messages import Configuration, Configurations
+
+HOLDER_COUNT: Final = 5
+_MIN_HOLDER_COUNT: Final = 3
+_MAX_HOLDERS_PER_DOMAIN: Final = HOLDER_COUNT // 2
+"""Then a majority outlasts the loss of one host or floor, and no majority is within one."""
+
+
+class Candidate(NamedTuple):
+    node_id: int
+    floor: int
+    cost: float
+
+
+def join_configurations(first: Configurations, second: Configurations) -> Configurations:
+    """Keep every proposal that follows the later of the two installed configurations."""
+    installed = max(first[0], second[0])
+    return tuple(sorted({c for c in (*first, *second) if c >= installed}))
+
+
+def create_initial_configurations(plan: MissionPlan) -> Configurations:
+    """Return the replicas that launch first, which are at the entrance until then."""
+    candidates = [Candidate(node_id, 0, 0) for node_id in plan.replica_ids]
+    return (Configuration(0, select_holders(plan, candidates)),)
+
+
+def select_holders(plan: MissionPlan, candidates: Iterable[Candidate]) -> tuple[int, ...]:
+    """Return the cheapest `candidates`, spread over hosts and floors as far as they allow.
+
+    If a replica runs on another host than the tablets, every majority includes such a replica.
+    """
+    tablet_hosts = set(map(plan.get_host, plan.tablet_ids))
+    host_counts, floor_counts = Counter(tablet_hosts), Counter[int]()
+
+    def rank_candidate(candidate: Candidate) -> tuple[int, bool, float, int]:
+        return (
+            host_counts[plan.get_host(candidate.node_id)],
+            floor_counts[candidate.floor] >= _MAX_HOLDERS_PER_DOMAIN,
+            candidate.cost,
+            candidate.node_id,
+        )
+
+    remaining, local_ids, remote_ids = set(candidates), list[int](), list[int]()
+    for _ in range(min(HOLDER_COUNT, len(remaining))):
+        remaining.remove(candidate := min(remaining, key=rank_candidate))
+        host = plan.get_host(candidate.node_id)
+        (local_ids if host in tablet_hosts else remote_ids).append(candidate.node_id)
+        host_counts[host] += 1
+        floor_counts[candidate.floor] += 1
+    if not tablet_hosts.issuperset(map(plan.get_host, plan.replica_ids)):
+        del local_ids[len(remote_ids) :]
+    return tuple(sorted(local_ids + remote_ids))
+
+
+def is_large_enough(members: tuple[int, ...], current_members: tuple[int, ...]) -> bool:
+    """Without spare replicas a configuration shrinks, while it still tolerates one failure."""
+    return len(members) >= min(_MIN_HOLDER_COUNT, len(current_members))

@@ -1,0 +1,223 @@
+"""Markers as values of registers. Concurrent writes of one marker are its versions."""
+
+import dataclasses
+import functools
+import hashlib
+import zlib
+from collections.abc import Iterable, Iterator, Set
+from dataclasses import dataclass, field
+from typing import Final, Literal, NamedTuple
+
+import msgspec
+import numpy as np
+
+from tilemesh.protocol.geometry import Vector
+from tilemesh.replication.registers.writes import (
+    MAX_KEY_BYTES,
+    Namespace,
+    Registers,
+    Version,
+    Write,
+    join_versions,
+)
+
+_MIN_DERIVED_ID: Final = 10**12
+_DERIVED_ID_BYTES: Final = 6
+_NUMBER_BYTES: Final = 4
+_KINDS: Final = ("hazard", "victim", "note")
+"""Of concurrent versions, the first kind is the one that a marker's own fields show."""
+
+MarkerKind = Literal["victim", "hazard", "note"]
+
+
+class MarkerContent(NamedTuple):
+    floor: int
+    position: Vector
+    kind: MarkerKind
+    text: str
+
+
+class MarkerValue(msgspec.Struct, frozen=True, array_like=True):
+    content: MarkerContent | None
+    """None for a deleted marker."""
+    numbers: tuple[int, ...]
+    """The number that it got at its creation, if any, and those of retries on other disks."""
+    t: float
+    created_at: int | None = None
+    written_at: int | None = None
+    """Unix times in seconds. They are only displayed."""
+    author: str = ""
+    revision_offset: int = 0
+    """Keeps the revisions of a marker that an earlier release wrote."""
+
+
+@dataclass(frozen=True)
+class MarkerVersion:
+    floor: int
+    position: Vector
+    kind: MarkerKind
+    text: str
+    author: str = ""
+    """Who wrote this version."""
+    written_at: str | None = None
+    """When, in UTC (ISO 8601) by that tablet's clock. Null if an earlier release wrote it."""
+
+
+@dataclass(frozen=True, kw_only=True)
+class Marker(MarkerVersion):
+    id: int
+    """Never reused. It equals `number`, unless the marker was added without one."""
+    number: int | None
+    """Short and never reused. Null until a tablet that is out of contact has reserved one."""
+    t: float
+    """The mission time of its creation."""
+    created_at: str | None = None
+    revision: int = 1
+    """Increases with every change."""
+    conflicts: tuple[MarkerVersion, ...] = ()
+    """Further versions, whose authors did not know of each other's."""
+    is_saved: bool = field(default=True, compare=False)
+    """False while it is pending: no quorum of drones has confirmed this revision."""
+
+    @property
+    def label(self) -> str:
+        return f"{self.kind.capitalize()} {self.number or '(no number)'}"
+
+    def list_versions(self) -> "list[Marker]":
+        """Return one marker for each version. Each has the other versions as its `conflicts`."""
+        names = [version_field.name for version_field in dataclasses.fields(MarkerVersion)]
+        versions = (MarkerVersion(*(getattr(self, name) for name in names)), *self.conflicts)
+        return [
+            dataclasses.replace(
+                self, **vars(version), conflicts=versions[:index] + versions[index + 1 :]
+            )
+            for index, version in enumerate(versions)
+        ]
+
+
+class MarkerEntry(NamedTuple):
+    """One marker's register."""
+
+    key: bytes
+    value: MarkerValue
+    """The first version, with the numbers of all."""
+    ids: frozenset[int]
+    """Every id by which a client may know it."""
+    is_saved: bool
+    marker: Marker | None
+    """None if it is deleted."""
+
+
+def derive_key(idempotency_key: str) -> bytes:
+    digest = hashlib.blake2s(idempotency_key.encode(), digest_size=MAX_KEY_BYTES - 1)
+    return Namespace.MARKER.create_key(digest.digest())
+
+
+def _get_number_key(marker_key: bytes) -> bytes:
+    """A later number has its own register, since as an edit it could undo a deletion."""
+    return Namespace.MARKER_NUMBER.create_key(marker_key[1:])
+
+
+def create_number_write(marker_key: bytes, number: int) -> Write:
+    """With an empty version, no number supersedes another, so each stays an id."""
+    return Write(_get_number_key(marker_key), (), number.to_bytes(_NUMBER_BYTES))
+
+
+def merge_write(registers: Registers, write: Write) -> None:
+    """Keep the number of a retry that an edit of the original supersedes."""
+    siblings = list(registers.get_siblings(write.key).values())
+    if write in siblings:
+        return
+    registers.merge_write(write)
+    if write.key[0] == Namespace.MARKER:
+        kept_numbers = _collect_numbers(registers.get_siblings(write.key).values())
+        for number in _collect_numbers([write, *siblings]) - kept_numbers:
+            registers.merge_write(create_number_write(write.key, number))
+
+
+def _collect_numbers(writes: Iterable[Write]) -> set[int]:
+    return {number for write in writes for number in decode_value(write.value).numbers}
+
+
+def encode_value(value: object) -> bytes:
+    return msgspec.msgpack.encode(value, enc_hook=np.generic.item)
+
+
+@functools.lru_cache(maxsize=4096)
+def decode_value(data: bytes) -> MarkerValue:
+    return msgspec.msgpack.decode(data, type=MarkerValue)
+
+
+def derive_creation_version(content: MarkerContent) -> Version:
+    """A retry on another disk gets the same version, so any edit of the original supersedes it."""
+    return ((zlib.crc32(encode_value(content)), 1),)
+
+
+def list_issued_numbers(registers: Registers) -> Iterator[int]:
+    for write in registers.writes.values():
+        if write.key[0] == Namespace.MARKER:
+            yield from decode_value(write.value).numbers
+        elif write.key[0] == Namespace.MARKER_NUMBER:
+            yield int.from_bytes(write.value)
+
+
+def list_entries(registers: Registers, saved_ids: Set[bytes]) -> list[MarkerEntry]:
+    """Return the markers' registers, the deleted ones too, in the order of creation."""
+    keys = registers.list_keys(Namespace.MARKER)
+    versions = {key: _sort_versions(registers.get_siblings(key).values()) for key in keys}
+    entries, used_numbers = [], set[int]()
+    for key in sorted(keys, key=lambda key: _rank_creation(versions[key])):
+        values, siblings = versions[key], registers.get_siblings(key)
+        first = min(values, key=lambda value: _rank_creation([value]))
+        issued = dict.fromkeys(number for value in (first, *values) for number in value.numbers)
+        # Only copies of a finished run, and disks of earlier releases, issue a number twice.
+        numbers = tuple(number for number in issued if number not in used_numbers)
+        later_writes = registers.get_siblings(_get_number_key(key)).values()
+        later_numbers = sorted({int.from_bytes(w.value) for w in later_writes} - used_numbers)
+        used_numbers.update(numbers, later_numbers)
+        value = msgspec.structs.replace(
+            values[0],
+            numbers=numbers,
+            t=first.t,
+            created_at=first.created_at,
+            revision_offset=max(value.revision_offset for value in values),
+        )
+        derived_id = _MIN_DERIVED_ID + int.from_bytes(key[-_DERIVED_ID_BYTES:])
+        is_saved, marker = siblings.keys() <= saved_ids, None
+        if distinct_versions := _list_distinct_versions(values):
+            marker = Marker(
+                **vars(distinct_versions[0]),
+                id=(*numbers, derived_id)[0],
+                number=next(iter((*numbers, *later_numbers)), None),
+                t=value.t,
+                created_at=_format_time(value.created_at),
+                revision=sum(join_versions(siblings.values()).values()) + value.revision_offset,
+                conflicts=tuple(distinct_versions[1:]),
+                is_saved=is_saved,
+            )
+        ids = frozenset((*numbers, *later_numbers, derived_id))
+        entries.append(MarkerEntry(key, value, ids, is_saved, marker))
+    return entries
+
+
+def _rank_creation(values: list[MarkerValue]) -> tuple[float, int]:
+    return min((value.t, (*value.numbers, _MIN_DERIVED_ID)[0]) for value in values)
+
+
+def _sort_versions(writes: Iterable[Write]) -> list[MarkerValue]:
+    """A deletion comes last: it removes only the versions that it supersedes."""
+    values = [decode_value(write.value) for write in sorted(writes)]
+    return sorted(values, key=lambda v: _KINDS.index(v.content.kind) if v.content else len(_KINDS))
+
+
+def _list_distinct_versions(values: list[MarkerValue]) -> list[MarkerVersion]:
+    versions: dict[MarkerContent, MarkerVersion] = {}
+    for value in values:
+        if value.content and value.content not in versions:
+            written_at = _format_time(value.written_at)
+            versions[value.content] = MarkerVersion(*value.content, value.author, written_at)
+    return list(versions.values())
+
+
+def _format_time(unix_s: int | None) -> str | None:
+    return None if unix_s is None else f"{np.datetime64(unix_s, 's')}Z"

@@ -1,0 +1,332 @@
+"""Tablets that edit markers through real holders, on a lossy network with random faults.
+
+python -m testbed.replication.registers FIRST_SEED SEED_COUNT
+"""
+
+import heapq
+import itertools
+import math
+import random
+import sqlite3
+import sys
+from collections import Counter
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from types import SimpleNamespace
+
+import msgspec
+
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.registers.client import RegisterClient
+from tilemesh.replication.registers.holder import Holder
+from tilemesh.replication.registers.membership import Candidate
+from tilemesh.replication.registers.writes import Registers
+from tilemesh.replication.storage.store import REGISTERS
+from tilemesh.viewer.annotation_file import Content, Settings
+from tilemesh.viewer.annotations import AnnotationStore, DeletedMarkerError
+
+TABLET_IDS = (0, 2000)
+_STEP_S = 0.5
+_FAULT_WEIGHTS = {"crash": 1, "wipe": 2, "rollback": 1, "destroy": 1, "tablet": 2, "spare": 1}
+_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 1, "backup": 1}
+
+
+class _Plan(MissionPlan, frozen=True):
+    @property
+    def tablet_ids(self):
+        return TABLET_IDS
+
+
+def create_plan(replica_count, **fields):
+    return _Plan(
+        key=b"key",
+        grid=TileGrid((0, 0, 0), (1, 1, 1)),
+        floor_levels_m=(0,),
+        entrance=(0, 0, 0),
+        drone_count=replica_count,
+        replica_count=replica_count,
+        **fields,
+    )
+
+
+class _MemoryFile:
+    def __init__(self, writes=(), settings=None):
+        self.content = Content(Registers(writes), settings or Settings())
+
+    def create_copy(self):
+        settings = msgspec.convert(msgspec.to_builtins(self.content.settings), Settings)
+        return _MemoryFile(self.content.registers.writes.values(), settings)
+
+    def read_content(self):
+        return self.content
+
+    def was_repaired(self):
+        return False
+
+    @contextmanager
+    def edit_content(self):
+        yield self.content
+
+
+class Tablet:
+    """One boot."""
+
+    def __init__(self, cluster, node_id, file):
+        self.node_id, self.file, generator = node_id, file, cluster.random
+        self.store = AnnotationStore(Path(), None, generator.getrandbits(32))
+        self.store._file = file
+        self.store._generator.seed(generator.random())
+        self.client = RegisterClient(
+            node_id,
+            cluster.plan,
+            cluster.now,
+            generator,
+            lambda _, destination, request: cluster.send_message(node_id, destination, request),
+            lambda: cluster.list_candidates(node_id),
+        )
+
+    def poll(self, now):
+        writes, saved_ids, read_at = self.client.state
+        stored = self.store.merge_writes(writes.values(), saved_ids, is_read=read_at > -math.inf)
+        self.client.merge_writes(stored)
+        self.client.poll(now)
+
+
+class Cluster:
+    def __init__(self, seed, replica_count=12, loss=0.2):
+        self.random, self.plan, self.now = random.Random(seed), create_plan(replica_count), 0.0
+        self.loss, self.isolated_ids, self.counts = loss, set(), Counter()
+        self.costs = dict.fromkeys(self.plan.replica_ids, 1.0)
+        self.holders, self.databases, self.lost_disk_ids = {}, {}, set()
+        self.configurations = set()
+        """All that any tablet has known."""
+        self.saved_times = {}
+        """By write, when a tablet first reported it as saved."""
+        self._messages, self._sequence, self._checked_times = [], itertools.count(), {}
+        for node_id in self.plan.replica_ids:
+            self.start_holder(node_id, self.create_database())
+        self.tablets = [Tablet(self, node_id, _MemoryFile()) for node_id in TABLET_IDS]
+
+    @staticmethod
+    def create_database(original=None):
+        REGISTERS.create(database := sqlite3.connect(":memory:", isolation_level=None))
+        if original:
+            original.backup(database)
+        return database
+
+    def start_holder(self, node_id, database):
+        context = SimpleNamespace(
+            node_id=node_id,
+            plan=self.plan,
+            nonce=self.random.getrandbits(32),
+            database=database,
+            charge_operations=lambda _: None,
+            send_message=lambda destination, message, *_, **__: self.send_message(
+                node_id, destination, message
+            ),
+        )
+        self.holders[node_id], self.databases[node_id] = Holder(context, self.now), database
+
+    def restart_tablet(self, index, file=None):
+        """Without `file`, its disk is empty."""
+        self.tablets[index] = Tablet(self, self.tablets[index].node_id, file or _MemoryFile())
+
+    def list_candidates(self, tablet_id):
+        return [
+            Candidate(node_id, node_id % 3, self.costs[node_id])
+            for node_id in self.holders
+            if self._is_connected(tablet_id, node_id)
+        ]
+
+    def _is_connected(self, first_id, second_id):
+        return (first_id in self.isolated_ids) == (second_id in self.isolated_ids)
+
+    def send_message(self, source, destination, message):
+        self.counts["bytes"] += len(data := msgspec.msgpack.encode(message))
+        while self._is_connected(source, destination) and self.random.random() >= self.loss:
+            is_late = self.random.random() < self.loss / 10
+            at_s = self.now + self.random.uniform(0, 40 if is_late else 0.5)
+            copy = msgspec.msgpack.decode(data, type=type(message))
+            heapq.heappush(self._messages, (at_s, next(self._sequence), source, destination, copy))
+            if self.random.random() >= self.loss / 2:  # Otherwise it is duplicated.
+                break
+
+    def run_for(self, duration_s):
+        for _ in range(round(duration_s / _STEP_S)):
+            end_s = self.now + _STEP_S
+            while self._messages and self._messages[0][0] <= end_s:
+                self.now, _, source, destination, message = heapq.heappop(self._messages)
+                if holder := self.holders.get(destination):
+                    holder.handle_request(self.now, source, message, can_store=True)
+                for tablet in self.tablets:
+                    if tablet.node_id == destination:
+                        tablet.client.handle_message(self.now, source, message)
+            self.now = end_s
+            for holder in self.holders.values():
+                holder.run_timer(self.now)
+            for tablet in self.tablets:
+                tablet.poll(self.now)
+                self._check_read(tablet)
+            self.lost_disk_ids -= {n for n, holder in self.holders.items() if holder._is_verified}
+
+    def _check_read(self, tablet):
+        """A complete read has every write that was saved before it, or a superseding one."""
+        writes, saved_ids, read_at = tablet.client.state
+        self.configurations.update(tablet.client.configurations)
+        for write_id in saved_ids:
+            self.saved_times.setdefault(writes[write_id], self.now)
+        checked_at, self._checked_times[tablet] = self._checked_times.get(tablet, -1), read_at
+        for write, saved_at in self.saved_times.items():
+            if checked_at <= saved_at < read_at:
+                siblings = tablet.client.registers.get_siblings(write.key).values()
+                assert any(w == write or w.supersedes(write) for w in siblings), "incomplete read"
+
+    def can_fail(self, node_id, *, loses_disk, is_destroyed):
+        """A majority keeps its disks. If one is destroyed, a majority must also keep running."""
+        lost_disk_ids = self.lost_disk_ids | ({node_id} if loses_disk else set())
+        installed = max(tablet.client.configurations[0] for tablet in self.tablets)
+        for configuration in self.configurations:
+            members = set(configuration.members)
+            destroyed_ids = members - self.holders.keys() | ({node_id} if is_destroyed else set())
+            restarted_ids = {n for n, h in self.holders.items() if not h._is_verified} | {node_id}
+            failed_ids = lost_disk_ids
+            if configuration >= installed and members & destroyed_ids:
+                failed_ids = destroyed_ids | restarted_ids
+            if node_id in members and 2 * len(members & failed_ids) >= len(members):
+                return False
+        return True
+
+
+class _Workload:
+    def __init__(self, cluster):
+        self.cluster, self.random = cluster, cluster.random
+        self.text_writes, self.replacing_writes = {}, {}
+        """By text, the writes that have stored it, and those whose author has replaced it."""
+        self._number_keys, self._revision_texts, self._creations = {}, {}, []
+        self._old_databases, self._old_files = {}, [_MemoryFile()]
+
+    def write_marker(self):
+        store = self.random.choice(self.cluster.tablets).store
+        text, previous = f"<{self.cluster.now}>", set(store.read_writes().values())
+        markers, replaced_texts = store.read_markers(), []
+        action = self.random.choice(["add", "retry", "edit", "edit", "edit", "delete"])
+        if action in ("add", "retry") or not markers:
+            if action == "retry" and self._creations:
+                text = self.random.choice(self._creations[-3:])
+            self._creations.append(text)
+            with suppress(DeletedMarkerError):
+                store.add_marker(self.cluster.now, 0, (1, 1, 0), "victim", text, text)
+        else:
+            marker = self.random.choice(markers[-3:])
+            replaced_texts = [version.text for version in marker.list_versions()]
+            self.cluster.counts["conflicts"] += bool(marker.conflicts)
+            if action == "delete":
+                text = None
+                store.delete_marker(marker.id, marker.revision, resolves_conflicts=True)
+            else:
+                store.update_marker(marker.id, marker.revision, resolves_conflicts=True, text=text)
+        writes = set(store.read_writes().values()) - previous
+        self.text_writes.setdefault(text, set()).update(writes)
+        for replaced_text in replaced_texts:
+            self.replacing_writes.setdefault(replaced_text, set()).update(writes)
+
+    def check_identities(self):
+        """No number names two markers, and no revision two states of one."""
+        for tablet in self.cluster.tablets:
+            for entry in tablet.store._list_entries(tablet.file.content):
+                for number in entry.ids:
+                    assert self._number_keys.setdefault(number, entry.key) == entry.key, "number"
+                if marker := entry.marker:
+                    texts = {version.text for version in marker.list_versions()}
+                    name = entry.key, marker.revision
+                    assert self._revision_texts.setdefault(name, texts) == texts, "revision"
+
+    def inject_fault(self):
+        cluster, generator = self.cluster, self.random
+        members = generator.choice(cluster.tablets).client.configurations[-1].members
+        (kind,) = generator.choices(list(_FAULT_WEIGHTS), list(_FAULT_WEIGHTS.values()))
+        if kind in ("crash", "wipe", "rollback", "destroy"):
+            for node_id in generator.sample(members, generator.randint(1, 3)):
+                self._fail_holder(node_id, kind)
+        elif kind == "tablet":
+            index = generator.randrange(len(cluster.tablets))
+            files = None, cluster.tablets[index].file, generator.choice(self._old_files)
+            file = generator.choice(files)
+            cluster.restart_tablet(index, file and file.create_copy())
+        elif kind == "spare":  # It has the first tablet's id, and runs at the same time.
+            cluster.tablets[2:] = [Tablet(cluster, TABLET_IDS[0], _MemoryFile())]
+        elif kind == "partition":
+            node_ids = [*cluster.plan.replica_ids, *TABLET_IDS]
+            cluster.isolated_ids = {n for n in node_ids if generator.random() < 0.45}
+        elif kind == "heal":
+            cluster.isolated_ids = set()
+        elif kind == "move":
+            cluster.costs = {node_id: generator.uniform(1, 12) for node_id in cluster.costs}
+        else:
+            self._old_files += [tablet.file.create_copy() for tablet in cluster.tablets]
+            self._old_databases = {
+                n: Cluster.create_database(d) for n, d in cluster.databases.items()
+            }
+
+    def _fail_holder(self, node_id, kind):
+        cluster, loses_disk = self.cluster, kind in ("wipe", "rollback")
+        if node_id in cluster.holders and cluster.can_fail(
+            node_id, loses_disk=loses_disk, is_destroyed=kind == "destroy"
+        ):
+            cluster.counts[kind] += 1
+            if kind == "destroy":
+                del cluster.holders[node_id]
+            elif loses_disk:
+                original = self._old_databases.get(node_id) if kind == "rollback" else None
+                cluster.start_holder(node_id, Cluster.create_database(original))
+                cluster.lost_disk_ids.add(node_id)
+            else:
+                cluster.start_holder(node_id, cluster.databases[node_id])
+
+
+def run_random_mission(seed, duration_s=240):
+    """Raise `AssertionError` for a broken promise, and return how often each event occurred."""
+    workload = _Workload(cluster := Cluster(seed))
+    cluster.run_for(6)
+    for _ in range(duration_s):
+        if cluster.random.random() < 0.2:
+            workload.inject_fault()
+        if cluster.random.random() < 0.4:
+            workload.write_marker()
+        cluster.run_for(1)
+        workload.check_identities()
+    cluster.isolated_ids = set()
+    cluster.run_for(90)
+    workload.check_identities()
+    markers = cluster.tablets[0].store.read_markers()
+    for tablet in cluster.tablets:
+        assert tablet.store.read_markers() == markers, "diverged"
+        assert all(m.is_saved and m.number for m in tablet.store.read_markers()), "still pending"
+    texts = {version.text for marker in markers for version in marker.list_versions()}
+    for text, writes in workload.text_writes.items():
+        replacing_writes = workload.replacing_writes.get(text, set())
+        if text and writes & cluster.saved_times.keys() and not replacing_writes:
+            assert text in texts, f"saved text {text} is lost"
+        if replacing_writes & cluster.saved_times.keys():
+            assert text not in texts, f"replaced text {text} has returned"
+    cluster.counts["epochs"] = max(cluster.configurations).epoch
+    cluster.counts["saved"] = len(cluster.saved_times)
+    return cluster.counts
+
+
+def main():
+    first_seed, seed_count = map(int, sys.argv[1:])
+    counts = Counter()
+    for seed in range(first_seed, first_seed + seed_count):
+        try:
+            counts += run_random_mission(seed)
+        except AssertionError as error:
+            counts["failures"] += 1
+            print(f"seed {seed}: {error}")
+    print(dict(counts))
+    return bool(counts["failures"])
+
+
+if __name__ == "__main__":
+    sys.exit(main())

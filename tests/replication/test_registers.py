@@ -1,0 +1,173 @@
+"""Saved writes reach every complete read, while holders and tablets fail."""
+
+import math
+
+import pytest
+
+from testbed.replication.registers import Cluster, create_plan, run_random_mission
+from tilemesh.replication.registers import client
+from tilemesh.replication.registers.membership import (
+    HOLDER_COUNT,
+    Candidate,
+    create_initial_configurations,
+    select_holders,
+)
+from tilemesh.replication.registers.session import Session
+from tilemesh.replication.registers.writes import Write
+from tilemesh.viewer.annotations import AnnotationStore
+
+
+def add_marker(cluster, text, index=0):
+    return cluster.tablets[index].store.add_marker(cluster.now, 0, (1, 1, 0), "victim", text)
+
+
+def list_markers(cluster, index=0):
+    return [(m.text, m.is_saved) for m in cluster.tablets[index].store.read_markers()]
+
+
+def get_members(cluster):
+    return cluster.tablets[0].client.configurations[-1].members
+
+
+def has_read(cluster):
+    return cluster.tablets[0].client.state.read_at > -math.inf
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_saved_text_is_lost_and_no_replaced_text_returns(seed):
+    counts = run_random_mission(seed)
+    assert all(counts[name] for name in ("saved", "epochs", "wipe", "crash"))
+
+
+MUTATIONS = {
+    "restarted holders vote": (Session, "is_verified", property(lambda _: True)),
+    "one holder is a quorum": (client.RegisterClient, "_has_quorum", lambda _, __, s, ___: bool(s)),
+    "unfetched writes count as read": (client, "_is_operator_state_read", lambda s: s.is_listed),
+    "a higher sum supersedes": (
+        Write,
+        "supersedes",
+        lambda a, b: sum(dict(a.version).values()) > sum(dict(b.version).values()),
+    ),
+    "a boot keeps its disk's numbers": (
+        AnnotationStore,
+        "_get_number_pool",
+        lambda _, content: content.settings.number_pool,
+    ),
+}
+
+
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_search_finds_a_mutation(name, monkeypatch):
+    monkeypatch.setattr(*MUTATIONS[name])
+    with pytest.raises(AssertionError, match=r"incomplete read|is lost|number|revision"):
+        list(map(run_random_mission, range(20)))
+
+
+def test_wiped_holders_do_not_complete_a_read():
+    cluster = Cluster(1, replica_count=5, loss=0)
+    cluster.isolated_ids = {4, 5, 2000}
+    add_marker(cluster, "trapped")
+    cluster.run_for(10)
+    assert list_markers(cluster) == [("trapped", True)]
+    cluster.restart_tablet(0)
+    for node_id in (1, 2):
+        cluster.start_holder(node_id, cluster.create_database())
+    cluster.isolated_ids = {3, 2000}
+    cluster.run_for(60)
+    assert not has_read(cluster)
+    cluster.isolated_ids = {2000}
+    cluster.run_for(10)
+    assert has_read(cluster)
+    assert list_markers(cluster) == [("trapped", True)]
+
+
+def test_writes_are_saved_again_after_every_node_has_restarted():
+    cluster = Cluster(1)
+    cluster.run_for(20)
+    for node_id, database in list(cluster.databases.items()):
+        cluster.start_holder(node_id, database)
+    for index, tablet in enumerate(cluster.tablets):
+        cluster.restart_tablet(index, tablet.file)
+    add_marker(cluster, "trapped")
+    cluster.run_for(60)
+    assert list_markers(cluster, 1) == [("trapped", True)]
+    assert all(cluster.holders[node_id]._is_verified for node_id in get_members(cluster))
+
+
+def test_wiped_tablets_find_the_holders_after_all_first_ones_are_destroyed():
+    cluster = Cluster(1)
+    add_marker(cluster, "trapped")
+    for node_id in get_members(cluster):
+        cluster.run_for(50)
+        del cluster.holders[node_id]
+    for index in range(2):
+        cluster.restart_tablet(index)
+    cluster.run_for(30)
+    assert has_read(cluster)
+    assert list_markers(cluster) == [("trapped", True)]
+
+
+def test_corrupt_record_is_restored_and_its_holder_does_not_vote_meanwhile():
+    cluster = Cluster(1, replica_count=3, loss=0)
+    cluster.isolated_ids = {3, 2000}
+    add_marker(cluster, "trapped")
+    cluster.run_for(10)
+    cluster.databases[1].execute("UPDATE markers SET record = zeroblob(20) WHERE slot = 2")
+    cluster.restart_tablet(0)
+    cluster.isolated_ids = {2, 2000}
+    cluster.run_for(40)
+    assert not has_read(cluster)
+    cluster.isolated_ids = {2000}
+    cluster.run_for(40)
+    cluster.restart_tablet(0)
+    cluster.isolated_ids = {2, 2000}
+    cluster.run_for(10)
+    assert list_markers(cluster) == [("trapped", True)]
+
+
+def test_holders_with_full_disks_confirm_nothing_and_are_replaced(monkeypatch):
+    cluster = Cluster(1, loss=0)
+    cluster.run_for(10)
+    full_ids = get_members(cluster)[:2]
+    for holder in map(cluster.holders.get, full_ids):
+        execute = holder._execute_request
+        monkeypatch.setattr(holder, "_execute_request", lambda r, _, f=execute: f(r, False))
+    cluster.isolated_ids = {get_members(cluster)[2]}
+    add_marker(cluster, "trapped")
+    cluster.run_for(30)
+    assert list_markers(cluster) == [("trapped", False)]
+    cluster.isolated_ids = set()
+    cluster.run_for(60)
+    assert list_markers(cluster) == [("trapped", True)]
+    assert set(full_ids).isdisjoint(get_members(cluster))
+
+
+def test_traffic_does_not_grow_with_the_swarm():
+    def measure_bytes(replica_count):
+        cluster = Cluster(1, replica_count, loss=0)
+        cluster.run_for(30)
+        start_bytes = cluster.counts["bytes"]
+        add_marker(cluster, "x" * 500)
+        cluster.run_for(30)
+        assert list_markers(cluster, 1) == [("x" * 500, True)]
+        return cluster.counts["bytes"] - start_bytes
+
+    assert measure_bytes(200) < 1.2 * measure_bytes(HOLDER_COUNT)
+
+
+def test_holders_are_the_nearest_replicas_of_which_no_floor_has_a_majority():
+    candidates = [Candidate(node_id, node_id // 10, node_id) for node_id in range(1, 60)]
+    assert select_holders(create_plan(59), candidates) == (1, 2, 10, 11, 20)
+
+
+@pytest.mark.parametrize(
+    ("hosts", "expected"),
+    [
+        ((0, 0, 0, 0, 0, 0), (1, 2, 3, 4, 5)),
+        ((0, 0, 0, 0, 0, 1), (1, 6)),
+        ((0, 0, 1, 1, 2, 2), (1, 3, 4, 5, 6)),
+    ],
+)
+def test_every_majority_includes_another_host_than_the_tablets(hosts, expected):
+    plan = create_plan(6, node_hosts=(0, *hosts) + (0,) * 2000)
+    assert create_initial_configurations(plan)[0].members == expected
