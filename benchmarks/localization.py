@@ -38,19 +38,19 @@ def shear_building(building, shear):
 class Scout:
     def __init__(self, world, states):
         self.grid, self.states, self.model = world.grid, states, SceneModel()
-        self.localizer = Localizer(world.grid, world.building.floor_levels_m)
+        self.localizer = Localizer(
+            world.grid, world.building.floor_levels_m, odometry=world.scenario.declared_odometry
+        )
         self.store = SampleStore(world.grid)
 
-    def write_tiles(self):
+    def write_tiles(self, now):
         model, store = self.model, self.store
         for tile in [t for t in store.list_tiles() if store.get_novelty(t) > MIN_NOVELTY_M2]:
             state = self.states.get(tile) or model.create_state()
             base = model.build_view(state, Quality.GEOMETRY)
-            if self.localizer.record_view(tile, base):
-                self.store = SampleStore(self.grid)
-                return
+            self.localizer.record_view(now, tile, base)
             store.record_view(tile, base)
-            if self.localizer.is_lost:
+            if not self.localizer.is_verified:
                 store.shed_samples(tile)
             elif payload := model.fit_delta(store.take_samples(tile), base).payload:
                 self.states[tile] = model.merge_delta(state, base, payload)
@@ -80,7 +80,7 @@ def fly_scouts(world, scout_count, shares_map):
         if shares_map:
             scout.store.add_frame(corrected)
             if (index + 1) % WRITE_INTERVAL_FRAMES == 0:
-                scout.write_tiles()
+                scout.write_tiles(t)
 
 
 def main():

@@ -27,6 +27,8 @@ _TABLET_STATE = FlightState(FlightPhase.LANDED, 0.0, 0.0, has_autopilot=True)
 class Node:
     """The platform and the mesh of one `Navigation`."""
 
+    localizer = None
+
     def __init__(self, swarm, node_id):
         self.swarm, self.node_id, self.t = swarm, node_id, 0.0
         self.random = random.Random(swarm.random.random())

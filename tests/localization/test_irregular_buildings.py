@@ -8,7 +8,8 @@ from testbed.localization.flights import DRIFT, fly_scouts
 from testbed.localization.planned_flights import create_world
 from testbed.pose_errors import measure_coverage
 from tilemesh.localization.consistency import POINT_DTYPE
-from tilemesh.localization.relocalization import search_shift
+from tilemesh.localization.relocalization import search_pose
+from tilemesh.localization.scan_matching import Reference
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.runtime.simulator.simulator import simulate
@@ -55,8 +56,8 @@ def test_lost_scout_is_not_shifted_along_a_corridor():
     points["direction"], points["is_structure"] = 2, True
     points["position"][:, 0] = np.tile(np.arange(40) / 10, 2)
     points["position"][40:] += (2.5, 0.6, 0)
-    points["seen_s"][40:] = 2
-    assert search_shift(grid, {}, points, 1, is_turned=False) is None
+    points["normal"], points["seen_s"][40:] = (0, 127, 0), np.arange(40)
+    assert search_pose(Reference(grid, {}, points[:40]), points[40:]) is None
 
 
 def test_tablet_shows_no_uncertainty_after_a_mission_without_drift(tmp_path):

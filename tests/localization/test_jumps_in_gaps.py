@@ -12,18 +12,21 @@ from tilemesh.localization.localizer import Localizer
 
 @pytest.fixture(scope="module")
 def world():
-    return build_flight_world("duration_s=50", "seed=7", "sensor.outliers=0.005")
+    return build_flight_world("duration_s=55", "seed=7", "sensor.outliers=0.005")
 
 
 def list_outcomes(world, jump_m, gap_count, *, tracks_position=False, repeats_frame=False):
-    """Fly 16 gaps of `gap_count` frames, in each of which the odometry jumps by `jump_m`."""
+    """Fly 16 gaps of `gap_count` frames, in each of which the odometry jumps by `jump_m`.
+
+    A "wrong" pose is verified, so the scout would write from it.
+    """
     outcomes = []
     for node_id in range(4, 8):
         times_s = world.get_frame_times(node_id)
         frames = [world.render_frame(node_id, index) for index in range(len(times_s))]
         for end_index in range(35, 81, 15):
             localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
-            for index in range(end_index - 30, end_index + 12):
+            for index in range(end_index - 30, end_index + 20):
                 position = frames[index].position + np.multiply(jump_m, index >= end_index - 2)
                 if not end_index - gap_count <= index < end_index:
                     frame = replace(frames[index], position=position)
@@ -33,17 +36,20 @@ def list_outcomes(world, jump_m, gap_count, *, tracks_position=False, repeats_fr
                     continue
                 corrected = localizer.correct_frame(times_s[index], frame, tuple(frame.position))
             is_right = math.dist(corrected.position, frames[index].position) < 0.6
-            outcomes.append("lost" if localizer.is_lost else "right" if is_right else "wrong")
+            if localizer.is_lost or not (is_right or localizer.is_verified):
+                outcomes.append(localizer.pose_state.name.lower())
+            else:
+                outcomes.append("right" if is_right else "wrong")
     return outcomes
 
 
 @pytest.mark.parametrize("repeats_frame", [False, True])
-def test_depths_show_most_jumps_in_a_gap_of_3_s(world, repeats_frame):
+def test_no_jump_in_a_gap_of_3_s_is_trusted(world, repeats_frame):
     wrong_count = sum(
         list_outcomes(world, jump_m, 6, repeats_frame=repeats_frame).count("wrong")
         for jump_m in [(0, 2, 0), (-2, 0, 0), (0, 0, 1)]
     )
-    assert wrong_count <= 6
+    assert wrong_count == 0
 
 
 @pytest.mark.parametrize("jump_m", [(0, 2, 0), (-5, 0, 0)])
@@ -58,8 +64,10 @@ def test_gap_without_a_jump_leaves_the_pose_right(world, gap_count):
     assert set(list_outcomes(world, (0, 0, 0), gap_count, tracks_position=True)) == {"right"}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="The frames around a long gap may not overlap"
-)
-def test_jump_in_a_gap_of_6_s_without_positions_is_noticed(world):
-    assert "wrong" not in list_outcomes(world, (0, 2, 0), 12)
+@pytest.mark.parametrize(("jump_m", "gap_count"), [((0, 2, 0), 12), ((-0.8, 0, 0), 20)])
+def test_jump_in_a_long_gap_without_positions_is_noticed(world, jump_m, gap_count):
+    assert "wrong" not in list_outcomes(world, jump_m, gap_count)
+
+
+def test_gap_without_positions_or_a_jump_makes_no_scout_lost(world):
+    assert set(list_outcomes(world, (0, 0, 0), 12)) == {"right"}

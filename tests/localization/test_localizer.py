@@ -39,17 +39,6 @@ def test_sensor_that_sees_no_planes_reports_a_growing_uncertainty():
     assert np.mean(frames.error_m <= frames.uncertainty_m.clip(BASE_UNCERTAINTY_M)) > 0.9
 
 
-@pytest.mark.parametrize(("dropout", "expected"), [(0, False), (0.9, True)])
-def test_drift_is_assumed_of_a_blind_sensor_but_not_after_time_on_the_ground(dropout, expected):
-    world = build_flight_world(f"sensor.dropout={dropout}", "sensor.attitude_noise_deg=0.5")
-    localizer = Localizer(world.grid, world.building.floor_levels_m)
-    for index, t in enumerate(world.get_frame_times(4)[: 100 if dropout else 1]):
-        localizer.correct_frame(t, world.render_frame(4, index))
-    localizer.correct_frame(t + 600, world.render_frame(4, 100))
-    assert localizer.drift_probability > 0.5
-    assert localizer.is_drift_assumed == expected
-
-
 def test_jump_of_the_odometry_is_undone():
     world = build_flight_world("duration_s=90")
     for node_id, offset_m in zip(SCOUT_IDS, [(1, 1, 0), (-1.5, 0.7, 0)] * 2, strict=True):

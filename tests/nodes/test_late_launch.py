@@ -19,7 +19,7 @@ def test_scouts_that_start_at_the_entrance_await_no_map(start_swarm):
 
 def test_scout_at_a_mapped_entrance_is_not_verified_by_its_first_read(start_swarm, monkeypatch):
     """Odometry that restarts with its drone reports the launch position, wherever it is."""
-    monkeypatch.setattr(relocalization, "search_shift", lambda *_: None)
+    monkeypatch.setattr(relocalization, "search_pose", lambda *_: None)
     fault = 'faults=[{kind = "crash", target = "scouts", count = 1, at_s = 0, duration_s = 45}]'
     swarm = start_swarm(*FULL_SENSOR, "swarm.navigation=explore", "duration_s=90", fault)
     swarm.run_for(58)

@@ -65,7 +65,7 @@ def test_scout_that_is_lost_at_its_last_frame_drains(start_swarm):
     swarm.run_for(2)
     swarm.wait_until(lambda: scout.get_status()["is_drained"])
     assert localizer.may_be_false_alarm
-    assert any(pending.is_suspended for pending in scout._evidence.pending.values())
+    assert any(map(scout._evidence._is_blocked, scout._evidence.pending.values()))
     assert scout.get_status()["samples"]["buffered"] > 0
 
 

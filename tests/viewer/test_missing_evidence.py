@@ -16,7 +16,6 @@ from testbed.viewer.freshness import (
     send_request,
 )
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
-from tilemesh.nodes.pose_messages import PoseReport
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
@@ -121,10 +120,8 @@ def test_backlog_keeps_its_tiles_untrusted_and_does_not_look_fresh(start_swarm):
     assert all(0 < observed_s <= 40 for observed_s in after["tile_observed_s"])
 
 
-@pytest.mark.parametrize("is_reported", [False, True])
-def test_radii_and_ages_outlast_the_scouts_and_the_tablets_disk(start_swarm, is_reported):
+def test_radii_and_ages_outlast_the_scouts_and_the_tablets_disk(start_swarm):
     swarm = start_swarm(*FULL_SENSOR, "sensor.pose_drift_m=0.05")
-    swarm.accept_delivery = lambda e: is_reported or not isinstance(e.message, PoseReport)
     swarm.run_for(60)
     before = read_status(swarm)
     for scout in swarm.scout_ids:
@@ -181,13 +178,6 @@ def test_unseen_collapse_leaves_no_tile_current(start_swarm):
     )
     swarm.run_for(91)
     assert len(list_trusted_tiles(swarm)) < swarm.plan.grid.tile_count
-
-
-def test_radius_shows_before_drift_is_proven(start_swarm):
-    swarm = start_swarm("sensor.pose_drift_m=0.02")
-    poses = swarm.get_node(TABLET_ID)._poses
-    swarm.wait_until(lambda: any(poses.radius_codes))
-    assert any(poses.encode_uncertainties())
 
 
 def test_retraction_on_a_scout_is_reported_at_once(start_swarm):

@@ -4,14 +4,12 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from testbed.localization.flights import FULL_SENSOR
 from testbed.viewer.freshness import format_dropout, list_trusted_tiles, read_status
 from testbed.viewer.status_overrides import override_status
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.protocol.pose_error import PoseError
 
 
 def test_floor_behind_a_hovering_relay_is_heard(start_swarm):
@@ -131,16 +129,3 @@ def test_scouts_without_frames_are_not_listed_as_failing(open_page, live_url):
     expect(panel).to_contain_text("No frames, not mapping: 6")
     expect(panel).not_to_contain_text("failing")
     tablet.page.unroute_all(behavior="wait")
-
-
-def test_radii_outlast_a_wipe_if_no_delta_states_the_drift(start_swarm, monkeypatch):
-    swarm = start_swarm(*FULL_SENSOR, "sensor.pose_drift_m=0.05")
-    monkeypatch.setattr(
-        "tilemesh.nodes.pose_reporter.PoseError", lambda code, _: PoseError(code, False)
-    )
-    swarm.run_for(60)
-    if min(read_status(swarm)["tile_uncertainties_m"]) <= 0.15:
-        pytest.fail("the scouts reported no drift before the wipe")
-    swarm.restart_node(TABLET_ID, wipes_disk=True)
-    swarm.run_for(15)
-    assert min(read_status(swarm)["tile_uncertainties_m"]) > 0.15

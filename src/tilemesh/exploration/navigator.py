@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 from tilemesh.exploration.contact import ContactSearch, Links
 from tilemesh.exploration.deployment import plan_first_goals
+from tilemesh.exploration.map_return import MapReturn
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms
@@ -66,6 +67,7 @@ class Navigator:
         self._pilot = None if is_landed else self._create_pilot()
         self._trail = Trail(plan.entrance, charge)
         self._search = ContactSearch(plan, self._trail, generator, now)
+        self._map_return, self._shift_count = MapReturn(), 0
         self._station: Vector | None = None
         self._approach: StationApproach | None = None
         self._return: StationReturn | None = None
@@ -121,13 +123,34 @@ class Navigator:
             return "deploying" if self.is_flying else "relaying"
         return "exploring" if self.is_flying else "idle"
 
+    def record_pose(
+        self, now: float, position: Vector, is_verified: bool, shift_count: int
+    ) -> None:
+        """Call this before each frame. Frames from an unverified pose are no coverage."""
+        was_verified = not self._map_return.is_unverified
+        is_verified |= self._survey is None
+        self._map_return.record_pose(
+            now, is_verified=is_verified, is_at_entrance=self._trail.is_at_start(position)
+        )
+        has_shifted, self._shift_count = shift_count != self._shift_count, shift_count
+        if self._pilot is None:
+            return
+        if has_shifted:  # The voxels and the waypoint are in the coordinates from before.
+            self._pilot, self._approach, self._waypoint = None, None, position
+            self._pilot = self._create_pilot()
+        elif was_verified and not is_verified:
+            self._pilot.stop_mapping()
+        elif is_verified and not was_verified and not self.is_in_transit:
+            self._pilot.start_mapping()
+
     def handle_frame(self, now: float, frame: SensorFrame) -> Command | None:
         pilot = self._pilot
         if pilot is None or now < self._airborne_s:
             return None
         if self.is_in_transit and self._has_ended_transit(frame.position.tolist()):
             self.is_in_transit = False
-            pilot.start_mapping()
+            if not self._map_return.is_unverified:
+                pilot.start_mapping()
         self._trail.record_position(tuple(frame.position.tolist()))
         waypoint, yaw_rad = pilot.steer(now, frame, partial(self._select_target, pilot))
         if self._approach and self._approach.has_site and pilot.has_arrived:
@@ -141,6 +164,9 @@ class Navigator:
         """Apply the state of the links and the battery; call it about once a second."""
         speed_m_s, search = self._plan.navigation.speed_m_s, self._search
         has_work = self._survey is not None and self._survey.poll_work(now)
+        has_work |= (
+            self.is_flying and self._map_return.is_unverified and not self._map_return.has_failed
+        )
         is_idle = not (has_work or self.is_relay or self.is_flying or is_memory_low)
         if self._check_group_outage(now, links) and is_idle:
             return None
@@ -193,7 +219,7 @@ class Navigator:
 
     def _create_pilot(self) -> Pilot:
         pilot = Pilot(self._table, self._plan.entrance, self._generator, self._charge)
-        if self._survey is not None and not self.is_in_transit:
+        if self._survey and not (self.is_in_transit or self._map_return.is_unverified):
             pilot.start_mapping()
         return pilot
 
@@ -208,7 +234,7 @@ class Navigator:
 
     def _select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         grid = self._table.grid
-        if self._search.is_active:
+        if self._search.is_active or (self._map_return.is_active(now) and not self.is_relay):
             return self._trail.select_target(pilot, now, tree)
         if self._station is None:
             assert self._survey is not None

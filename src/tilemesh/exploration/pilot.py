@@ -144,6 +144,9 @@ class Pilot:
         self._is_mapping = True
         self.voxels.forget_distant_voxels()
 
+    def stop_mapping(self) -> None:
+        self._is_mapping = False
+
     def forget_reopened_sectors(self) -> None:
         """Make the reopened sectors unknown again, if they are near enough to be in the map."""
         distances = self._table.measure_distances(self.sector, self._table.reopened_sectors)

@@ -35,10 +35,13 @@ POINT_DTYPE: Final = np.dtype(
         ("seen_s", np.float32),
         ("uncertainty_m", np.float32),  # of the pose from which it was seen
         ("id", np.int32),  # its landmark, or 0
+        ("normal", np.int8, 3),  # times `NORMAL_SCALE`
         ("direction", np.int8),  # -1 in an unused record
         ("is_structure", np.bool_),  # on a tall wall or a level slab, which rubble is not
+        ("is_trusted", np.bool_),  # False if it may share the error behind a later conflict
     ]
 )
+NORMAL_SCALE: Final = 127
 AGREEMENT_DTYPE: Final = np.dtype(
     [
         ("map_point", np.float64, 3),  # where the view has the landmark `id`
@@ -57,6 +60,7 @@ _MAX_HIDDEN_DEPTH_M: Final = 1.2
 _MAX_SIDE_ERROR_M: Final = 0.2
 """A pose error along a wall moves a point past the wall's end."""
 _MIN_INCIDENCE_SINE: Final = 0.3
+_MAX_UNCONSTRAINED_FRACTION: Final = 0.01
 
 
 def compare_view(
@@ -67,6 +71,15 @@ def compare_view(
     return _compare_points(
         points, since_s, origin, grid.cell_m, codes, int(view.quality), view.codes.cells
     )
+
+
+def find_unconstrained_azimuth(points: Records) -> float | None:
+    """Return the horizontal direction, modulo pi, along which all surfaces of `points` run."""
+    normals = points["normal"][points["direction"] >= 0, :2] / NORMAL_SCALE
+    (weak_support, strong_support), axes = np.linalg.eigh(normals.T @ normals)
+    if weak_support >= _MAX_UNCONSTRAINED_FRACTION * strong_support:
+        return None
+    return math.atan2(axes[1, 0], axes[0, 0]) % math.pi
 
 
 @compile_kernel
@@ -82,13 +95,14 @@ def add_points(
 ) -> int:
     """Append the points of the planes `found` to the ring buffer; return the new total `count`."""
     for index, plane in enumerate(found):
-        direction = classify_normal(transform_vector(rotation, plane["normal"]))
+        normal = transform_vector(rotation, plane["normal"])
         for row in range(POINT_COUNT):
             point = points[count % len(points)]
             for axis, offset_m in enumerate(transform_vector(rotation, plane["points"][row])):
                 point["position"][axis] = camera[axis] + offset_m
-            point["id"], point["direction"] = matches[index]["id"], direction
-            point["is_structure"] = matches[index]["kind"] != FACET
+                point["normal"][axis] = round(NORMAL_SCALE * normal[axis])
+            point["id"], point["direction"] = matches[index]["id"], classify_normal(normal)
+            point["is_structure"], point["is_trusted"] = matches[index]["kind"] != FACET, True
             point["seen_s"], point["uncertainty_m"] = now, uncertainty_m
             count += 1
     return count
@@ -115,8 +129,8 @@ def compare_frame(
         direction, position = as_int(point["direction"]), point["position"]
         offset = position[0] - camera[0], position[1] - camera[1], position[2] - camera[2]
         range_m = math.sqrt(offset[0] ** 2 + offset[1] ** 2 + offset[2] ** 2)
-        is_trusted = direction >= 0 and point["is_structure"] and point["seen_s"] <= until_s
-        if not is_trusted or range_m > image.range_m - 2 * MAX_GAP_M:
+        is_trusted = direction >= 0 and point["is_trusted"] and point["seen_s"] <= until_s
+        if not (is_trusted and point["is_structure"]) or range_m > image.range_m - 2 * MAX_GAP_M:
             continue
         distance_m = -get_direction_sign(direction) * offset[direction >> 1]
         row, column, depth_m = locate_pixel(image, transform_vector(to_odometry, offset))
@@ -183,7 +197,7 @@ def _compare_points(
             if codes[site, MASK] >> patch & 1:
                 offset_m = (locate_patch(codes, kind, site, patch) - local[axis]) * cell_m
                 gap_m = offset_m if abs(offset_m) < abs(gap_m) else gap_m
-        has_vote = point["is_structure"] and point["seen_s"] >= since_s
+        has_vote = point["is_structure"] and point["is_trusted"] and point["seen_s"] >= since_s
         if abs(gap_m) > MAX_GAP_M:
             # The surface may be in the next tile, where this view says nothing.
             is_interior = min(local[axis], TILE_CELLS[axis] - local[axis]) * cell_m > MAX_GAP_M

@@ -6,21 +6,42 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.localization.localizer import Localizer
+from tilemesh.localization.gap_detector import MIN_GAP_S
+from tilemesh.localization.localizer import Localizer, StartKind
+from tilemesh.localization.scan_matching import locate_cells
+from tilemesh.model.field.views import TileView
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Disk, FlightState, Platform, SensorFrame
+from tilemesh.protocol.hardware import Disk, FlightPhase, FlightState, Platform, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
 
 _MAX_DISTANCE_M: Final = 1e5
 """From the entrance. A position beyond it is a tracker's error value."""
 _TRACKING_INTERVAL_S: Final = 0.3
+_MAX_LAUNCH_FLOWN_S: Final = 5.0
+"""A boot in flight this long after the launch is a restart."""
+_ENTRANCE_RADIUS_M: Final = 2.0
+"""Also the height of the entrance's point above a drone that stands on the ground."""
+_MAX_CALL_OPERATIONS: Final = 60e6
+"""A slow chip reads no position for as long as this takes."""
 
 
 class CorrectedPlatform:
     def __init__(self, platform: Platform, plan: MissionPlan, flown_s: float) -> None:
         """`flown_s` is the time from the launch to this boot."""
-        self._platform, self._plan, self.flown_s = platform, plan, flown_s
+        self._platform, self._plan = platform, plan
+        state, position = platform.get_flight_state(), platform.get_position()
+        self._is_launch = state.phase is FlightPhase.WAITING or flown_s <= _MAX_LAUNCH_FLOWN_S
+        self._start_position = position
+        """The odometry's at the boot, and then on the ground until the first frame."""
+        is_flying = state.phase is FlightPhase.FLYING
+        self._start_flight_m = plan.navigation.speed_m_s * flown_s * is_flying
+        """The farthest that the drone may have flown before `_start_position`."""
+        is_at_entrance = math.dist(position, plan.entrance) < _ENTRANCE_RADIUS_M
+        self._may_be_late_launch = is_at_entrance and not (self._is_launch or state.has_autopilot)
+        """Odometry that restarts reports the entrance too, but the entrance is mapped by then."""
+        self._entrance_tile = int(locate_cells(plan.grid, np.array([plan.entrance]))[0][0])
+        self._has_read_entrance = self._entrance_tile < 0
         self._waypoint: tuple[Vector, float] | None = None
         self._position: Vector = plan.entrance
         """The latest valid position of the odometry."""
@@ -43,11 +64,7 @@ class CorrectedPlatform:
     @property
     def pose_state(self) -> PoseState:
         """A drone that has had no frame yet has nothing to verify."""
-        if self.localizer is None:
-            return PoseState.VERIFIED
-        if self.localizer.is_lost:
-            return PoseState.LOST
-        return PoseState.VERIFIED if self.localizer.is_verified else PoseState.UNVERIFIED
+        return self.localizer.pose_state if self.localizer else PoseState.VERIFIED
 
     def correct_frame(self, now: float, frame: SensorFrame) -> SensorFrame:
         """Also renews the waypoint, whose odometry coordinates move with the correction.
@@ -67,7 +84,9 @@ class CorrectedPlatform:
                 self._plan.grid,
                 self._plan.floor_levels_m,
                 navigation.speed_m_s if navigation.has_continuous_poses else math.inf,
-                self.flown_s,
+                self._classify_start(),
+                navigation.odometry,
+                max(MIN_GAP_S, _MAX_CALL_OPERATIONS / (1e6 * self._plan.compute_mflop_s)),
                 self.charge_operations,
             )
         was_correcting = self.localizer.is_correcting
@@ -80,11 +99,45 @@ class CorrectedPlatform:
 
     def track_position(self, now: float) -> None:
         """Follow the odometry between frames. Call this at least twice a second."""
-        if self.localizer is None or now < self._tracked_s + _TRACKING_INTERVAL_S:
+        if now < self._tracked_s + _TRACKING_INTERVAL_S:
             return
         self._tracked_s = now
-        if self._is_valid_position(position := self._platform.get_position()):
-            self.localizer.track_position(now, position)
+        if not self._is_valid_position(position := self._platform.get_position()):
+            return
+        is_flying = self._platform.get_flight_state().phase is FlightPhase.FLYING
+        if self.localizer:
+            self.localizer.track_position(now, position, is_flying)
+        elif not is_flying:
+            self._start_position, self._start_flight_m = position, 0.0
+
+    def list_match_tiles(self, now: float) -> list[int]:
+        """Return the tiles that an unverified pose needs to be read."""
+        if self.localizer is None or self.localizer.is_verified:
+            return []
+        tiles = self.localizer.list_match_tiles(now)
+        if self._may_be_late_launch and not (
+            self._has_read_entrance or self._entrance_tile in tiles
+        ):
+            tiles.insert(0, self._entrance_tile)
+        return tiles
+
+    def record_view(self, now: float, tile: int, view: TileView) -> None:
+        if self.localizer:
+            self.localizer.record_view(now, tile, view)
+            self._has_read_entrance |= tile == self._entrance_tile
+            if self._may_be_late_launch and self._has_read_entrance:
+                self.localizer.accept_launch()
+
+    def _classify_start(self) -> StartKind:
+        if not self._is_launch:
+            return "restart"
+        navigation = self._plan.navigation
+        x, y, z = np.subtract(self._start_position, self._plan.entrance).tolist()
+        is_surveyed = math.hypot(x, y) <= navigation.surveyed_radius_m + self._start_flight_m
+        is_surveyed &= (
+            abs(z) <= max(_ENTRANCE_RADIUS_M, navigation.surveyed_radius_m) + self._start_flight_m
+        )
+        return "surveyed" if is_surveyed or not navigation.has_continuous_poses else "unsurveyed"
 
     def _is_valid_position(self, position: Vector) -> bool:
         return math.dist(position, self._plan.entrance) < _MAX_DISTANCE_M  # False for NaN.

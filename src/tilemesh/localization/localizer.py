@@ -1,9 +1,13 @@
-"""One drone's corrected pose, its uncertainty, and whether the drone is lost."""
+"""One drone's corrected pose, its uncertainty, and whether it is verified.
+
+A pose is verified from a surveyed launch until a discontinuity: a restart, a gap in the positions,
+a jump, or frames that contradict each other or the map. Only `PoseVerifier` verifies it again.
+"""
 
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Any, Final
+from typing import Any, Final, Literal
 
 import numpy as np
 
@@ -13,33 +17,32 @@ from tilemesh.localization import (
     landmarks,
     planes,
     pose_filter,
-    relocalization,
     straightness,
 )
+from tilemesh.localization.gap_detector import MIN_GAP_S, GapDetector
 from tilemesh.localization.jump_detector import JumpDetector
 from tilemesh.localization.motion_check import MotionCheck
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
+from tilemesh.localization.pose_verifier import Match, PoseVerifier
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Records, ignore_operations
 from tilemesh.protocol.geometry import TileGrid, Vector, compute_yaw_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.mission import OdometryKind
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M, PoseState
 
-EXACT_PROBABILITY: Final = 0.05
-"""Below this probability of drift, the odometry counts as exact."""
-MIN_RESTART_FLOWN_S: Final = 5.0
-"""A boot this long after the launch is a restart."""
+StartKind = Literal["surveyed", "unsurveyed", "restart"]
+"""A launch from the entrance or from elsewhere, or a boot at any later time."""
+
+_EXACT_PROBABILITY: Final = 0.05
+"""Below this probability of drift, a correction stops."""
 _DRIFTING_PROBABILITY: Final = 0.95
 """Above this probability, drift counts as shown."""
-_WARNING_PROBABILITY: Final = 0.995
-"""Higher, since one false alarm among all scouts makes the tablet warn."""
-_DECISION_TIMEOUT_S: Final = 180.0
-"""Of sensing. Time on the ground gives no evidence."""
-_BLIND_TIMEOUT_S: Final = 45.0
-_MIN_RESIDUAL_RATE_HZ: Final = 0.05
-"""A sensor that sees fewer anchors again cannot decide whether there is drift."""
+_PROOF_PROBABILITY: Final = 0.995
+"""Above this probability, drift overrules a declaration of exact odometry."""
 _LIKELY_PROBABILITY: Final = 0.8
 _STRAIGHT_PROBABILITY: Final = 0.9
 _STRAIGHT_RADIUS_SHARE: Final = 0.6
@@ -52,14 +55,12 @@ _MAX_PLANE_NOISE: Final = 2.5e-4
 """A pixel's relative noise over the root of the pixel count. More hides a slope of 1%."""
 _COARSE_PROBABILITY: Final = 0.98
 """Above what such a slope gives exact poses."""
-_SWARM_DRIFT_PROBABILITY: Final = 0.3
-"""Enough to correct if the swarm as a whole has shown drift."""
+_DECLARED_DRIFT_PROBABILITY: Final = 0.3
+"""Enough to correct odometry that is declared to drift."""
 _STOP_PROBABILITY: Final = 0.5
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 38_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
-_RESTART_DRIFT_M_S: Final = 0.004
-"""The position error assumed per second of flight before a restart."""
 _MIN_NOISE: Final = (0.025, math.radians(0.5))
 """Of one frame's position and attitude."""
 _DRIFT_MARGIN: Final = 1.1
@@ -76,33 +77,34 @@ _EPSILON_S: Final = 0.01
 _LOST_SCORE: Final = 2
 _CONFLICT_TIMEOUT_S: Final = 30.0
 """A single conflict that is not repeated within this time is discarded."""
-_SEARCH_DELAY_S: Final = 3.0
-"""The frames of a shorter time look in too few directions to fix a pose."""
+_MAX_DETECTION_DELAY_S: Final = 20.0
+"""From the start of a wrong motion until the scout is lost."""
 _MIN_CONFLICT_COUNT: Final = 2
 _CERTAIN_WRONG_MOTION_COUNT: Final = 2
 """A collapse can look like one wrong motion. An error that ends by itself shows two."""
-_MAX_MAP_CONFLICT_SHARE: Final = 0.1
-"""Of the points that agree with the views."""
-_MIN_DISPLACEMENT_RAD: Final = math.radians(4)
-_MAX_VIEW_BYTES: Final = 28_000
 _JUMP_SIGMA_M: Final = 0.25
 """The error of assuming that the drone kept its velocity while the odometry jumped."""
-_FOUND_SIGMA_M: Final = 0.2
-_FOUND_SIGMA_RAD: Final = math.radians(1.5)
+_MATCH_SIGMA_M: Final = 0.06
+_MATCH_SIGMA_RAD: Final = math.radians(0.6)
+_DRIFTED_MAP_FACTOR: Final = 2
+"""Of those two, unless the map's writers had exact odometry."""
 
 
 class Localizer:
-    """Leaves poses unchanged until the odometry has been shown to drift."""
+    """Leaves poses unchanged until the odometry is likely to drift, or has proved displaced."""
 
     def __init__(
         self,
         grid: TileGrid,
         floor_levels_m: Sequence[float],
         speed_m_s: float = math.inf,
-        flown_s: float = 0.0,
+        start: StartKind = "surveyed",
+        odometry: OdometryKind = "unknown",
+        min_gap_s: float = MIN_GAP_S,
         charge_operations: ChargeOperations = ignore_operations,
     ) -> None:
-        """`flown_s` is how long the odometry has run before the first frame."""
+        """An infinite `speed_m_s` says that consecutive poses may be any distance apart."""
+        self._start, self._odometry = start, odometry
         self._grid, self._levels_m = grid, np.array(floor_levels_m, float)
         self._charge_operations = charge_operations
         self._state, self._covariance = np.zeros(STATE_SIZE), np.zeros((STATE_SIZE, STATE_SIZE))
@@ -115,87 +117,75 @@ class Localizer:
         self._is_tile_used = np.zeros(grid.tile_count, bool)
         self._conflict_scores = [0] * DIRECTION_COUNT
         self._conflict_s = self._timeout_s = math.inf
-        self._views: dict[int, TileView] = {}
+        self._gap_detector = GapDetector(min_gap_s if speed_m_s < math.inf else math.inf)
+        self._verifier: PoseVerifier | None = None
         self._position: Doubles | None = None
-        self._frame_s = self._alert_s = self._search_s = self._sensing_s = 0.0
+        self._frame_s = self._alert_s = self._mapped_s = 0.0
+        """When the last frame was registered, until when each is, and when the last one came."""
         self.is_correcting = self.is_lost = self._has_jumped = self._was_drift_shown = False
-        self._is_turned, self._wrong_motion_count, self._unexplained_count = False, 0, 0
-        self.is_verified = flown_s <= MIN_RESTART_FLOWN_S
-        """False after a restart, which forgets a loss and the correction, until the map agrees."""
-        self._map_conflict_excess = 0.0
+        self._wrong_motion_count = 0
+        self._doubt_s = self._query_s = math.inf
+        """The first and the latest discontinuity since the pose was last verified."""
+        self.trusted_s = -math.inf
+        """Before the latest discontinuity, the pose was right until this time."""
         self.shift_count = 0
         """How often the pose has proved to be another, which invalidates the earlier samples."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
         """What to add to the odometry's position and yaw."""
         self.drift_probability = self._drift.drift_probability
-        self.is_swarm_drifting: bool | None = None
-        """The tablet's verdict on the evidence of all scouts, or None if there is none."""
         self._is_coarse = False
         self.uncertainty_m = 0.0
-        """The radius that holds the true position with a probability of 90%, if the odometry
-        drifts; 0 once drift has been ruled out."""
+        """The radius that holds a verified position with a probability of 90%, if the odometry is
+        as declared. It is 0 only for odometry that is declared exact, and needs no correction."""
         arrays = self._state, self._covariance, self._landmarks, self._points, self._is_tile_used
-        self.nbytes = sum(array.nbytes for array in arrays) + _OBJECT_BYTES
-        self.nbytes += self._drift.nbytes + self._motion_check.nbytes
-        self._reset_filter(_RESTART_DRIFT_M_S * flown_s, 0.0)
-        pose_filter.predict_state(
-            self._state, self._covariance, np.zeros(3), float(flown_s), 0.0, _MIN_NOISE
-        )
+        self._fixed_bytes = sum(array.nbytes for array in arrays) + _OBJECT_BYTES
+        self._fixed_bytes += self._drift.nbytes + self._motion_check.nbytes
+        self._reset_filter(0.0, 0.0)
+        if start != "surveyed":
+            self._start_verification(-math.inf, -math.inf)
 
     @property
-    def is_drift_assumed(self) -> bool:
-        """Whether drift is shown, or is more likely than not and the sensor cannot decide."""
-        is_blind = self._drift.residual_count < _MIN_RESIDUAL_RATE_HZ * self._sensing_s
-        is_undecidable = self._sensing_s > (_BLIND_TIMEOUT_S if is_blind else _DECISION_TIMEOUT_S)
-        return self.drift_probability > (0.5 if is_undecidable else _WARNING_PROBABILITY)
-
-    def mark_lost(self, now: float) -> None:
-        """Distrust all frames so far, so that only the shared map can verify the pose."""
-        self.is_lost = self._is_turned = True
-        self._wrong_motion_count, self._unexplained_count = _CERTAIN_WRONG_MOTION_COUNT, 0
-        self._conflict_s = 0.0
-        self._search_s = now + _SEARCH_DELAY_S
-        self.shift_count += 1
+    def nbytes(self) -> int:
+        return self._fixed_bytes + (self._verifier.nbytes if self._verifier else 0)
 
     @property
-    def may_be_collapse(self) -> bool:
-        """The drone is lost only by conflicts with the map, which a changed building causes too."""
-        return self.is_lost and not self._wrong_motion_count
+    def is_verified(self) -> bool:
+        return self._verifier is None
+
+    @property
+    def pose_state(self) -> PoseState:
+        if self.is_lost:
+            return PoseState.LOST
+        return PoseState.VERIFIED if self.is_verified else PoseState.UNVERIFIED
 
     @property
     def may_be_false_alarm(self) -> bool:
-        """The drone is lost, but if its pose proves right, it has been right all the time."""
-        explained_count = self._wrong_motion_count - self._unexplained_count
-        return self.is_lost and explained_count < _CERTAIN_WRONG_MOTION_COUNT
+        """The pose is unverified, but has made at most one wrong motion."""
+        return not self.is_verified and self._wrong_motion_count < _CERTAIN_WRONG_MOTION_COUNT
 
     @property
-    def contradicts_map(self) -> bool:
-        """Whether the views since a restart are evidence against the unverified pose."""
-        return self._map_conflict_excess > 0
-
-    @property
-    def is_displaced(self) -> bool:
-        """Whether the odometry has had a sudden error that only the correction makes up for."""
-        return self._has_jumped and (
-            math.hypot(*self.correction_m) > consistency.MAX_GAP_M
-            or abs(self.correction_rad) > _MIN_DISPLACEMENT_RAD
-        )
-
-    def mark_verified(self) -> None:
-        self.is_verified = True
-        self._clear_conflicts()
+    def _was_always_right(self) -> bool:
+        """Whether a pose that proves right has been so since it was last verified."""
+        has_unmatched_span = self._verifier and self._verifier.unmatched_span_count
+        return self.may_be_false_alarm and not has_unmatched_span
 
     def get_status(self) -> dict[str, Any]:
+        """An unverified pose has no radius."""
+        radius_m = round(max(self.uncertainty_m, BASE_UNCERTAINTY_M), 3)
+        points = self._points[self._points["seen_s"] > self._frame_s - _RECENT_S]
+        azimuth_rad = consistency.find_unconstrained_azimuth(points)
         return {
             "correction_m": self.correction_m.round(3).tolist(),
-            "uncertainty_m": round(self.uncertainty_m, 3),
+            "uncertainty_m": radius_m if self.is_verified else None,
+            "unconstrained_azimuth_deg": azimuth_rad and round(math.degrees(azimuth_rad)) % 180,
             "is_lost": self.is_lost,
             "is_verified": self.is_verified,
             "shift_count": self.shift_count,
         }
 
-    def track_position(self, now: float, current_position: Vector) -> None:
+    def track_position(self, now: float, current_position: Vector, is_flying: bool = True) -> None:
         self._jump_detector.track_position(now, current_position)
+        self._gap_detector.track_position(now, current_position, is_flying)
 
     def correct_frame(
         self, now: float, frame: SensorFrame, current_position: Vector | None = None
@@ -204,6 +194,10 @@ class Localizer:
 
         `current_position` is the odometry's at `now`, which is ahead of a late frame's.
         """
+        if current_position is not None:
+            self._gap_detector.track_position(now, current_position, is_flying=True)
+        if self._gap_detector.check_frame(now, tuple(frame.position.tolist())):
+            self._start_verification(self._mapped_s + _EPSILON_S, self._mapped_s)
         jump = self._jump_detector.measure_jump(now, frame, current_position)
         if (pending_jump := self._jump_detector.pending_jump) is not None:
             position = frame.position + self.correction_m - pending_jump
@@ -214,20 +208,19 @@ class Localizer:
             self._state[:3] -= jump
             self._covariance[:3, :3] += _JUMP_SIGMA_M**2 * np.eye(3)
             self._has_jumped = self.is_correcting = True
+            self._start_verification(self._mapped_s + _EPSILON_S, self._mapped_s)
+        self._mapped_s = now
         if (trusted_s := self._motion_check.check_frame(now, frame, jump)) is not None:
             self._handle_wrong_motion(now, trusted_s)
         elif self._jump_detector.has_diverged:
             self._handle_wrong_motion(now, self._frame_s)
-        is_exact = not (self.is_correcting or self.is_lost) and self._drift.drift_probability < 0.3
-        is_exact &= self.is_verified
+        is_exact = self.is_verified and not self.is_correcting
+        is_exact &= self._drift.drift_probability < _DECLARED_DRIFT_PROBABILITY
         if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
             return frame
         self._register_frame(float(now), frame)
-        if self.is_lost and now >= self._search_s:
-            self._search_pose()
-        elif self._views and not self.is_verified and now >= self._search_s:
-            self._search_s = now + _MONITOR_INTERVAL_S
-            self._search_pose(allows_shift=False)
+        if match := self._match_pose(now):
+            self._accept_match(match)
         if not self.is_correcting:
             return frame
         return replace(
@@ -236,49 +229,75 @@ class Localizer:
             rotation=compute_yaw_rotation(self.correction_rad) @ frame.rotation,
         )
 
-    def record_view(self, tile: int, view: TileView) -> None:
-        """Compare the recent frames with a view of the shared map."""
+    def record_view(self, now: float, tile: int, view: TileView) -> None:
+        """Compare the recent frames with a view of the shared map, or keep it for a match."""
         was_used, self._is_tile_used[tile] = self._is_tile_used[tile], True
-        if view.quality == Quality.EVIDENCE or not view.codes.site_count:
-            return
-        self._charge_operations(consistency.COMPARE_OPERATIONS)
-        since_s = self._conflict_s if self._conflict_s < math.inf else self._frame_s - _RECENT_S
-        results = consistency.compare_view(self._grid, tile, view, self._points, since_s)
-        self._score_conflicts(results, -math.inf, since_s)
-        if not self.is_verified:
-            self._record_unverified_view(tile, view)
-        elif self._conflict_s < math.inf:
-            self._store_view(tile, view)
-        elif not was_used:  # A later view holds this scout's own surface.
-            count = landmarks.observe_map_points(
-                self._state, self._covariance, self._landmarks, self._levels_m, results
-            )
-            self._charge_operations(pose_filter.UPDATE_OPERATIONS * count)
+        if self.is_verified and view.quality != Quality.EVIDENCE and view.codes.site_count:
+            self._charge_operations(consistency.COMPARE_OPERATIONS)
+            since_s = self._conflict_s if self._conflict_s < math.inf else self._frame_s - _RECENT_S
+            results = consistency.compare_view(self._grid, tile, view, self._points, since_s)
+            self._score_conflicts(results, -math.inf, since_s)
+            if self._conflict_s == math.inf and not was_used:  # Later views hold its own surface.
+                count = landmarks.observe_map_points(
+                    self._state, self._covariance, self._landmarks, self._levels_m, results
+                )
+                self._charge_operations(pose_filter.UPDATE_OPERATIONS * count)
+        if self._verifier:
+            self._verifier.record_view(now, tile, view)
+
+    def list_match_tiles(self, now: float) -> list[int]:
+        """Return the tiles whose views are due for the verification, the most useful first."""
+        return self._verifier.list_due_tiles(now, self._select_points()) if self._verifier else []
+
+    @property
+    def is_match_pending(self) -> bool:
+        """Whether a tile that has not been read or searched yet may still verify the pose."""
+        is_pending = self._verifier and self._verifier.is_search_pending(self._frame_s)
+        return bool(is_pending or self.list_match_tiles(-math.inf))
 
     def verify_pose(self, now: float) -> None:
-        """Verify the pose by the recorded views, once no frame starts a search any more."""
-        is_doubtful = self.is_lost or not self.is_verified
-        if is_doubtful and now > max(self._search_s, self._frame_s + _SEARCH_DELAY_S):
-            self._search_pose(allows_shift=False)
+        """Search without a new frame, as on the ground. Only a frame may move the pose."""
+        match = self._match_pose(now) if now > self._mapped_s + MIN_GAP_S else None
+        if match and not match.is_moved and self._was_always_right:
+            self._accept_match(match)
 
-    def _record_unverified_view(self, tile: int, view: TileView) -> None:
-        self._charge_operations(consistency.COMPARE_OPERATIONS)
-        results = consistency.compare_view(self._grid, tile, view, self._points, 0.0)
-        # Slabs agree with any horizontal error.
-        agreement_count = results["agreement_count"][:4].sum()
-        self._map_conflict_excess += float(
-            results["conflict_count"].sum() - _MAX_MAP_CONFLICT_SHARE * agreement_count
+    def accept_launch(self) -> None:
+        """Take the boot for a surveyed launch, if all in sight since then is unmapped."""
+        is_continuous = self._query_s == -math.inf and not self.is_lost
+        is_unmapped = self._verifier and not self._verifier.has_views
+        if is_continuous and is_unmapped and not self.list_match_tiles(-math.inf):
+            self._end_verification()
+
+    def _start_verification(self, doubt_s: float, trusted_s: float) -> PoseVerifier:
+        """Match only the points from `doubt_s` on, since earlier ones may have another error."""
+        if self._verifier is None:
+            self._verifier = PoseVerifier(self._grid, self._charge_operations)
+            self._query_s, self.trusted_s = doubt_s, trusted_s
+        else:
+            points = self._select_points()
+            is_unmatched = self._start != "surveyed"
+            points = points[points["seen_s"] < doubt_s]
+            self._verifier.record_discontinuity(points if is_unmatched else None)
+        self._doubt_s, self._query_s = min(self._doubt_s, doubt_s), max(self._query_s, doubt_s)
+        self.trusted_s = min(self.trusted_s, trusted_s)
+        return self._verifier
+
+    def _end_verification(self) -> None:
+        self._points["is_trusted"] &= (self._points["seen_s"] < self._doubt_s) | (
+            self._points["seen_s"] >= self._query_s
         )
-        self._store_view(tile, view)
+        self._verifier, self._doubt_s, self._start = None, math.inf, "surveyed"
+        self.is_lost, self._wrong_motion_count = False, 0
+        self._clear_conflicts()
 
     def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
         """Become lost, and discard the doubtful points, whose error differs from the next ones'."""
         self.is_lost, self._conflict_s = True, min(self._conflict_s, trusted_s + _EPSILON_S)
         self._points["direction"][self._points["seen_s"] >= self._conflict_s] = -1
-        self._search_s = now + _SEARCH_DELAY_S
-        self._is_turned |= self._motion_check.is_turn
-        self._wrong_motion_count += 1
-        self._unexplained_count += self._motion_check.is_unexplained
+        verifier = self._start_verification(self._conflict_s, now - _MAX_DETECTION_DELAY_S)
+        verifier.is_turned |= self._motion_check.is_turn
+        self._query_s = now - _EPSILON_S
+        self._wrong_motion_count += not self._motion_check.is_unexplained
 
     def _register_frame(self, now: float, frame: SensorFrame) -> None:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
@@ -290,7 +309,6 @@ class Localizer:
         pose_filter.predict_state(
             state, covariance, step, now - self._frame_s, drift_m, (jitter_m, tilt_rad)
         )
-        self._sensing_s += min(now - self._frame_s, _RECENT_S)
         self._position, self._frame_s = position, now
         image = planes.fit_windows(frame)
         self._is_coarse = image.noise > _MAX_PLANE_NOISE * math.sqrt(image.depth.size)
@@ -344,26 +362,29 @@ class Localizer:
         is_shown = self._was_drift_shown or min_probability < _STOP_PROBABILITY
         if probability > min_probability and length_m > _MIN_CORRECTION_M:
             self.is_correcting = True
-        elif probability < (EXACT_PROBABILITY if is_shown else _STOP_PROBABILITY):
+        elif probability < (_EXACT_PROBABILITY if is_shown else _STOP_PROBABILITY):
             self.is_correcting = False
         self.correction_m = correction[:3] * self.is_correcting
         self.correction_rad = yaw_rad * self.is_correcting
-        may_drift = self.is_correcting or probability >= EXACT_PROBABILITY
+        may_drift = self._odometry != "exact" or probability > _PROOF_PROBABILITY
         unapplied_m = 0 if self.is_correcting else length_m
         radius_m = math.hypot(_RADIUS_MARGIN * radius_m, unapplied_m)
-        self.uncertainty_m = radius_m * may_drift
+        self.uncertainty_m = radius_m * (may_drift or self.is_correcting)
 
     def _compute_min_probability(
         self, length_m: float, radius_m: float, is_straight: bool
     ) -> float:
         """Return the probability of drift above which a correction of `length_m` starts."""
         is_jittery = self._motion_check.noise[0] > _MAX_EARLY_JITTER_M
-        if self._is_coarse and not self.is_swarm_drifting:
+        is_declared = self._odometry == "drifting"
+        if self._odometry == "exact":
+            return _PROOF_PROBABILITY
+        if self._is_coarse and not is_declared:
             return _COARSE_PROBABILITY
-        if is_jittery or self.is_swarm_drifting is False:
+        if is_jittery:
             return _DRIFTING_PROBABILITY
-        if self.is_swarm_drifting and not self._is_coarse:
-            return _SWARM_DRIFT_PROBABILITY
+        if is_declared and not self._is_coarse:
+            return _DECLARED_DRIFT_PROBABILITY
         if is_straight and _STRAIGHT_RADIUS_SHARE * radius_m < length_m < _TENTATIVE_M:
             return _TENTATIVE_PROBABILITY
         # A correction beyond its own 90% radius is evidence of drift too.
@@ -383,65 +404,53 @@ class Localizer:
                 scores[direction] += 1
                 if self._conflict_s == math.inf:
                     self._conflict_s, times_s = since_s, self._points["seen_s"]
-                    self._points["is_structure"] &= (times_s <= trusted_s) | (times_s >= since_s)
+                    self._points["is_trusted"] &= (times_s <= trusted_s) | (times_s >= since_s)
                 self._timeout_s = self._frame_s + _CONFLICT_TIMEOUT_S
             elif agreements[direction] > conflict_count:
                 scores[direction] = max(scores[direction] - 1, 0)
         if any(conflicts) or any(scores) or self.is_lost:
             self._alert_s = self._frame_s + _RECENT_S
         if not self.is_lost and sum(scores) >= _LOST_SCORE:
-            self.is_lost, self._search_s = True, self._conflict_s + _SEARCH_DELAY_S
+            # Only a discontinuity dates the error. A conflict alone can have an old cause.
+            dated_s = -math.inf if self.is_verified else self._conflict_s - _MAX_DETECTION_DELAY_S
+            self.is_lost = True
+            self._start_verification(self._conflict_s, dated_s)
         if not self.is_lost and (not any(scores) or self._frame_s > self._timeout_s):
             self._clear_conflicts()
 
     def _clear_conflicts(self) -> None:
-        self.is_lost = self._is_turned = False
-        self._wrong_motion_count = self._unexplained_count = 0
         self._conflict_s, self._conflict_scores = math.inf, [0] * DIRECTION_COUNT
-        if self.is_verified:
-            self.nbytes -= sum(view.nbytes for view in self._views.values())
-            self._views.clear()
 
-    def _store_view(self, tile: int, view: TileView) -> None:
-        views = self._views
-        self.nbytes -= sum(view.nbytes for view in views.values())
-        views.pop(tile, None)
-        views[tile] = view
-        while (view_bytes := sum(view.nbytes for view in views.values())) > _MAX_VIEW_BYTES:
-            del views[next(iter(views))]
-        self.nbytes += view_bytes
+    def _select_points(self) -> Records:
+        """Return the points since the latest discontinuity."""
+        points = self._points
+        return points[(points["direction"] >= 0) & (points["seen_s"] >= self._query_s)]
 
-    def _search_pose(self, *, allows_shift: bool = True) -> None:
-        assert self._position is not None
-        if self._sensing_s < _SEARCH_DELAY_S and not self.is_verified:
-            return
-        self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
-        # After a restart no earlier point is trusted, except to measure a wrong motion.
-        is_verifying = not (self.is_verified or (self._wrong_motion_count and self._conflict_s))
-        since_s = 0.0 if is_verifying else self._conflict_s
-        shift = relocalization.search_shift(
-            self._grid, self._views, self._points, since_s, self._is_turned, is_verifying
+    def _match_pose(self, now: float) -> Match | None:
+        if not (self._verifier and self._verifier.is_search_due(now, self._frame_s)):
+            return None
+        points = self._points
+        is_trusted = points["is_trusted"] & (points["seen_s"] < self._doubt_s)
+        trusted_points = points[is_trusted & (points["direction"] >= 0)]
+        return self._verifier.match_points(
+            now, self._frame_s, self._select_points(), trusted_points
         )
-        # No timeout: a wrong pose can lead into unmapped space, where it contradicts nothing.
-        if shift is None:
-            return
-        if shift.yaw_rad or shift.translation.any():
-            if not allows_shift:
-                self.is_lost = True  # A later frame's search applies the shift, if it still fits.
-                self._conflict_s = min(self._conflict_s, self._frame_s)
-                return
-            lever = self._position + self.correction_m - shift.pivot
-            turn_m = compute_yaw_rotation(shift.yaw_rad) @ lever - lever
-            self._shift_pose(turn_m + shift.translation, shift.yaw_rad)
-        self.is_verified |= is_verifying
-        self._clear_conflicts()
 
-    def _shift_pose(self, translation: Doubles, yaw_rad: float) -> None:
-        self._state[:3] = self.correction_m + translation
-        self._state[YAW] = self.correction_rad + yaw_rad
-        self._reset_filter(_FOUND_SIGMA_M, _FOUND_SIGMA_RAD)
+    def _accept_match(self, match: Match) -> None:
+        """Move to the match, unless a pose that the map or exact odometry anchors is as good."""
+        assert self._position is not None
+        is_exact = self._odometry == "exact"
+        is_anchored = self._start == "surveyed" or (is_exact and self._start == "restart")
+        self.shift_count += match.is_moved or not self._was_always_right
+        self._end_verification()
+        if is_anchored and not match.is_moved:
+            return
+        position = match.shift.transform_points(self._position + self.correction_m)
+        self._state[:3] = position - self._position
+        self._state[YAW] = self.correction_rad + match.shift.yaw_rad
+        factor = 1 if is_exact else _DRIFTED_MAP_FACTOR
+        self._reset_filter(factor * _MATCH_SIGMA_M, factor * _MATCH_SIGMA_RAD)
         self._has_jumped = self.is_correcting = True
-        self.shift_count += 1
         self._update_correction()
 
     def _reset_filter(self, sigma_m: float, sigma_rad: float) -> None:

@@ -1,28 +1,27 @@
-"""Searches for the pose of a lost scout, in its earlier points and in views of the shared map."""
+"""Searches for the one pose at which a scout's points fit the reference surface.
+
+Votes over all shifts in range propose a few poses. Each is refined, as is the odometry's own.
+"""
 
 import math
-from collections.abc import Mapping
-from typing import Final, NamedTuple
+from typing import Final
 
 import numpy as np
 
 from tilemesh.kernels import compile_kernel
-from tilemesh.localization.consistency import MAX_GAP_M, locate_patch
-from tilemesh.localization.planes import (
-    Doubles,
+from tilemesh.localization.consistency import MAX_GAP_M, NORMAL_SCALE
+from tilemesh.localization.planes import Doubles
+from tilemesh.localization.scan_matching import (
+    DIRECTION_COLUMN,
+    NARROW_GATES_M,
+    REACH_COLUMN,
+    Fit,
+    PoseShift,
+    Reference,
 )
-from tilemesh.model.field.layout import (
-    CELL_COUNT,
-    CELL_POSITIONS,
-    PATCH_COUNT,
-    SITE_COUNT,
-)
-from tilemesh.model.field.site_codes import MASK
-from tilemesh.model.field.views import TileView
-from tilemesh.model.kernel import Bytes, Codes, Floats, Records
-from tilemesh.protocol.geometry import TileGrid
+from tilemesh.model.kernel import Bytes, Floats, Records
 
-SEARCH_OPERATIONS: Final = 2_000_000
+SEARCH_OPERATIONS: Final = 3_000_000
 """Per view."""
 
 _BIN_M: Final = 0.25
@@ -30,123 +29,133 @@ _HALF_BIN_COUNT: Final = 15
 """The search covers 3.75 m each way, less than half the usual distance between columns."""
 _YAW_STEP_RAD: Final = math.radians(2)
 _HALF_YAW_COUNT: Final = 11
-_MAX_SEARCH_POINT_COUNT: Final = 127
-_MIN_SCORE: Final = 6.0
-_MIN_AXIS_VOTE_COUNT: Final = 4
-_MIN_STAY_SCORE: Final = 4.0
-_MIN_STAY_ALIGNED_SHARE: Final = 0.35
-_MIN_ALIGNED_SHARE: Final = 0.6
-"""Of the wall points. Some pose aligns fewer by chance, if the true one is out of range."""
-_WALL_REACH_M: Final = 1.2
-"""How far up and down the point of a tall wall stands for that wall."""
-_MAX_RIVAL_SHARE: Final = 0.9
-_MIN_STAY_SHARE: Final = 0.85
-_MAX_STAY_YAW_COUNT: Final = 3
-_MAX_TURN_SHARE: Final = 0.97
-_MIN_TURN_RAD: Final = math.radians(5)
+_PEAK_COUNT: Final = 4
+_PEAK_RADIUS_BINS: Final = 2
+_POINT_SPACING_M: Final = 0.4
+"""Nearer points are one piece of evidence."""
+_MAX_VOTER_COUNT: Final = 40
+"""Per direction, so that the points of a rare one all vote."""
+_MIN_SLAB_NORMAL: Final = 0.95 * NORMAL_SCALE
+"""A steeper plane may be a flight of stairs, whose steps are not on it."""
+_MAX_SAME_POSE: Final = 0.3, math.radians(2.5)
+_MIN_SUPPORT: Final = 2.7
+_MIN_YAW_SUPPORT_M2: Final = 30.0
+_MIN_SPAN_S: Final = 1.9
+_MAX_CONFLICT_FRACTION: Final = 0.15
+_MAX_WEAK_CONFLICT_FRACTION: Final = 0.3
+_MAX_RIVAL_FRACTION: Final = 0.75
+_MIN_REFUTING_COUNT: Final = 3
+_SLIDES_M: Final = np.outer((-1, 1), np.arange(1, 7.5, 0.5)).ravel()
+_MIN_SLIDE_FRACTION: Final = 0.3
+_MIN_SHIFT_SUPPORT: Final = 5.0
+_MIN_FAR_INLIER_FRACTION: Final = 0.35
+_MAX_FAR_CONFLICT_FRACTION: Final = 0.06
+"""Of thousands of poses, some fits by chance. The odometry's pose is a single one."""
 
 
-class PoseShift(NamedTuple):
-    """A rotation about the vertical through `pivot`, followed by a translation."""
+def search_pose(reference: Reference, points: Records) -> PoseShift | None:
+    """Return the shift of `points` that the reference supports, or None unless it is unique.
 
-    pivot: Doubles
-    yaw_rad: float
-    translation: Doubles
-
-
-def search_shift(
-    grid: TileGrid,
-    views: Mapping[int, TileView],
-    points: Records,
-    since_s: float,
-    is_turned: bool,
-    needs_both_axes: bool = False,
-) -> PoseShift | None:
-    """Return the shift that alone aligns the points from `since_s` on with the rest and `views`.
-
-    It is exactly zero if they fit about as well where they are. `is_turned` says that the depth
-    images have shown a wrong yaw, which may be outside the search's range. With
-    `needs_both_axes`, parallel walls do not confirm a pose, since they fit any error along them.
+    A pose far from the odometry's counts only if the reference contradicts the odometry's.
     """
-    is_used, is_new = points["direction"] >= 0, points["seen_s"] >= since_s
-    trusted, points = points[is_used & ~is_new & points["is_structure"]], points[is_used & is_new]
+    points = thin_points(points)
     walls = points[points["direction"] < 4]
     if len(walls) == 0:
         return None
-    walls = walls[:: math.ceil(len(walls) / _MAX_SEARCH_POINT_COUNT)].copy()
-    reaches_m = np.full(len(trusted), _WALL_REACH_M, np.float32)
-    patches = np.concatenate(
-        [np.column_stack([trusted["position"], trusted["direction"], reaches_m])]
-        + [
-            _list_patches(
-                np.array(grid.get_tile_origin(tile), float),
-                grid.cell_m,
-                view.codes.to_dense(),
-                int(view.quality),
-                view.codes.site_count,
-            )
-            for tile, view in views.items()
-        ]
+    pivot = walls["position"].mean(axis=0, dtype=float)
+    no_shift = PoseShift(pivot, 0.0, np.zeros(3))
+    peaks = _list_peaks(walls, reference.patches, pivot, _search_rise(points, reference.patches))
+    near_fit, *peak_fits = (reference.fit_points(points, start) for start in (no_shift, *peaks))
+    unmoved_fit = reference.fit_points(points, no_shift, NARROW_GATES_M)
+    fits = list(filter(_is_supported, (unmoved_fit, near_fit, *peak_fits)))
+    if not fits:
+        return None
+    best = max(fits, key=_score_fit)
+    for fit in fits:
+        is_close = _score_fit(fit) > _MAX_RIVAL_FRACTION * _score_fit(best)
+        if is_close and not is_same_pose(fit.shift, best.shift):
+            return None
+    if is_same_pose(best.shift, no_shift):
+        return best.shift
+    is_credible = best.weak_support >= _MIN_SHIFT_SUPPORT
+    if not is_same_pose(best.shift, near_fit.shift):
+        offset_m = best.shift.translation - near_fit.shift.translation
+        is_above = math.hypot(*offset_m[:2]) < _MAX_SAME_POSE[0]
+        is_credible &= is_above or (_is_refuted(near_fit) and _is_refuted(unmoved_fit))
+        is_credible &= best.inlier_count >= _MIN_FAR_INLIER_FRACTION * len(walls)
+        is_credible &= best.conflict_count <= _MAX_FAR_CONFLICT_FRACTION * best.inlier_count
+        is_credible = is_credible and (is_above or not _may_slide(reference, points, best))
+    return best.shift if is_credible else None
+
+
+def confirm_pose(reference: Reference, points: Records, shift: PoseShift) -> bool:
+    """Return whether `points` alone support `shift`."""
+    fit = reference.fit_points(thin_points(points), shift, NARROW_GATES_M)
+    return _is_supported(fit) and is_same_pose(fit.shift, shift)
+
+
+def is_same_pose(shift: PoseShift, other: PoseShift) -> bool:
+    max_distance_m, max_angle_rad = _MAX_SAME_POSE
+    is_parallel = abs(shift.yaw_rad - other.yaw_rad) < max_angle_rad
+    return is_parallel and shift.measure_distance(other) < max_distance_m
+
+
+def _is_supported(fit: Fit) -> bool:
+    return (
+        min(fit.weak_support, fit.vertical_support) >= _MIN_SUPPORT
+        and fit.yaw_support_m2 >= _MIN_YAW_SUPPORT_M2
+        and fit.inlier_span_s >= _MIN_SPAN_S
+        and fit.conflict_count <= _MAX_CONFLICT_FRACTION * fit.inlier_count
+        and fit.weak_conflict_count <= _MAX_WEAK_CONFLICT_FRACTION * fit.weak_support
     )
-    pivot, rise_m = walls["position"].mean(axis=0, dtype=float), _search_rise(points, patches)
-    # By the roots, a long wall cannot outvote the column that fixes the position along it.
-    votes = _count_votes(walls, patches, pivot, rise_m)
-    scores = np.add(*np.sqrt(votes))
-    yaw, x, y = map(int, np.unravel_index(scores.argmax(), scores.shape))
-    best_score = scores[yaw, x, y]
-    max_score = np.sqrt(np.bincount(walls["direction"] >> 1)).sum()
-    stay_score = scores[_HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
-    min_score = max(_MIN_STAY_SHARE * best_score, math.sqrt(_MIN_STAY_ALIGNED_SHARE) * max_score)
-    # A turn leaves nearby points aligned, so the evidence must exclude it.
-    turn_scores = scores[np.abs(np.arange(len(scores)) - _HALF_YAW_COUNT) > _MAX_STAY_YAW_COUNT]
-    may_be_turned = turn_scores.max() >= _MAX_TURN_SHARE * stay_score
-    # Of thousands of shifts, zero is seldom the best by chance, even if few points overlap.
-    is_aligned = stay_score >= max(_MIN_STAY_SCORE, min(best_score, min_score))
-    stay_votes = votes[:, _HALF_YAW_COUNT, _HALF_BIN_COUNT, _HALF_BIN_COUNT]
-    may_be_shifted = needs_both_axes and stay_votes.min() < _MIN_AXIS_VOTE_COUNT
-    if is_aligned and not (may_be_turned or may_be_shifted):
-        return PoseShift(pivot, 0.0, np.array([0, 0, rise_m]))
-    peak = np.argwhere(scores > _MAX_RIVAL_SHARE * best_score)
-    min_score = max(_MIN_SCORE, math.sqrt(_MIN_ALIGNED_SHARE) * max_score)
-    if best_score < min_score or np.abs(peak[:, 1:] - (x, y)).max() > 2:
-        return None
-    # If the peak reaches the edge of the range, the true pose may be beyond it.
-    is_at_edge = (peak == 0).any() or (peak == np.subtract(scores.shape, 1)).any()
-    if is_at_edge or stay_score >= _MIN_STAY_SHARE * best_score:
-        return None
-    # Along parallel walls, the best shift only moves the points back to where most is mapped.
-    if votes[:, yaw, x, y].min() < _MIN_AXIS_VOTE_COUNT:
-        return None
-    yaw_bins, x_bins, y_bins = peak.mean(axis=0) - np.array(scores.shape) // 2
-    if is_turned and abs(yaw_bins) * _YAW_STEP_RAD < _MIN_TURN_RAD:
-        return None  # After a turn by a right angle, a translation often aligns other walls.
-    if max(abs(yaw_bins), abs(x_bins), abs(y_bins)) <= 1:  # Within the search's resolution.
-        yaw_bins = x_bins = y_bins = 0.0
-    translation = np.array([x_bins * _BIN_M, y_bins * _BIN_M, rise_m])
-    return PoseShift(pivot, yaw_bins * _YAW_STEP_RAD, translation)
 
 
-@compile_kernel
-def _list_patches(
-    origin: Doubles, cell_m: float, codes: Codes, kind: int, site_count: int
-) -> Floats:
-    """Return (site, 5): the mean position of its patches, its direction and vertical reach."""
-    rows, row_count = np.zeros((site_count, 5), np.float32), 0
-    for site in range(SITE_COUNT):
-        direction, cell = divmod(site, CELL_COUNT)
-        count = 0
-        for patch in range(PATCH_COUNT):
-            if codes[site, MASK] >> patch & 1:
-                count += 1
-                rows[row_count, 3], rows[row_count, 4] = direction, cell_m / 2
-                for step, half in enumerate((0, patch >> 1, patch & 1)):
-                    axis = (direction // 2 + step) % 3
-                    cells = CELL_POSITIONS[cell, axis] + 0.25 + 0.5 * half
-                    cells = cells if step else locate_patch(codes, kind, site, patch)
-                    mean = rows[row_count, axis]
-                    rows[row_count, axis] += (origin[axis] + cells * cell_m - mean) / count
-        row_count += count > 0
-    return rows
+def _may_slide(reference: Reference, points: Records, fit: Fit) -> bool:
+    """Return whether the true pose may be another one along the same walls.
+
+    That one gets no votes if the surfaces across those walls are not mapped there.
+    """
+    for distance_m in _SLIDES_M:
+        shift = fit.shift._replace(translation=fit.shift.translation + distance_m * fit.weak_axis)
+        if np.abs(shift.translation).max() <= _HALF_BIN_COUNT * _BIN_M:
+            rival = reference.fit_points(points, shift, NARROW_GATES_M[-1:])
+            is_refuted = rival.conflict_count >= fit.conflict_count + _MIN_REFUTING_COUNT
+            if not is_refuted and rival.inlier_count > _MIN_SLIDE_FRACTION * fit.inlier_count:
+                return True
+    return False
+
+
+def _is_refuted(fit: Fit) -> bool:
+    min_count = _MIN_REFUTING_COUNT + _MAX_CONFLICT_FRACTION * fit.inlier_count
+    min_weak_count = _MIN_REFUTING_COUNT + _MAX_WEAK_CONFLICT_FRACTION * fit.weak_support
+    return fit.conflict_count >= min_count or fit.weak_conflict_count >= min_weak_count
+
+
+def _score_fit(fit: Fit) -> float:
+    """By the product, a long wall cannot outvote the column that fixes the position along it."""
+    return math.sqrt(fit.inlier_count * fit.weak_support)
+
+
+def thin_points(points: Records) -> Records:
+    """Keep one point per voxel and direction."""
+    points = points[(points["direction"] < 4) | (abs(points["normal"][:, 2]) > _MIN_SLAB_NORMAL)]
+    keys = np.column_stack([points["position"] // _POINT_SPACING_M, points["direction"]])
+    return points[np.unique(keys, axis=0, return_index=True)[1]]
+
+
+def _list_peaks(walls: Records, patches: Floats, pivot: Doubles, rise_m: float) -> list[PoseShift]:
+    groups = (walls[walls["direction"] == direction] for direction in range(4))
+    walls = np.concatenate([group[:: 1 + len(group) // _MAX_VOTER_COUNT] for group in groups])
+    scores = _count_votes(walls, patches, pivot, rise_m).prod(axis=0, dtype=np.uint16)
+    peaks: list[PoseShift] = []
+    while len(peaks) < _PEAK_COUNT and scores.max() >= _MIN_SUPPORT**2:
+        yaw, x, y = map(int, np.unravel_index(scores.argmax(), scores.shape))
+        translation = (x - _HALF_BIN_COUNT) * _BIN_M, (y - _HALF_BIN_COUNT) * _BIN_M, rise_m
+        yaw_rad = (yaw - _HALF_YAW_COUNT) * _YAW_STEP_RAD
+        peaks.append(PoseShift(pivot, yaw_rad, np.array(translation)))
+        xs, ys = (slice(max(i - _PEAK_RADIUS_BINS, 0), i + _PEAK_RADIUS_BINS + 1) for i in (x, y))
+        scores[:, xs, ys] = 0
+    return peaks
 
 
 def _search_rise(points: Records, patches: Floats) -> float:
@@ -154,9 +163,9 @@ def _search_rise(points: Records, patches: Floats) -> float:
     rises_m = np.linspace(-1.4, 1.4, 29)
     votes = np.ones(len(rises_m))  # A product, since a fallen slab moves one direction only.
     for direction in (4, 5):
-        heights_m = np.sort(patches[patches[:, 3] == direction, 2])
+        heights_m = np.sort(patches[patches[:, DIRECTION_COLUMN] == direction, 2])
         is_selected = (points["direction"] == direction) & points["is_structure"]
-        shifted_m = points["position"][is_selected, 2][-32:, None] + rises_m
+        shifted_m = points["position"][is_selected, 2][:, None] + rises_m
         low, high = np.searchsorted(heights_m, [shifted_m - 0.1, shifted_m + 0.1])
         votes *= np.sqrt((high - low).sum(axis=0))
     is_clear = votes.max() > 2 * votes[np.abs(rises_m) < MAX_GAP_M / 2].max()
@@ -169,16 +178,18 @@ def _count_votes(walls: Records, patches: Floats, pivot: Doubles, rise_m: float)
     size = 2 * _HALF_BIN_COUNT + 1
     votes = np.zeros((2, 2 * _HALF_YAW_COUNT + 1, size, size), np.uint8)
     voters = np.zeros(votes.shape[1:], np.uint8)
+    angles = (np.arange(len(voters)) - _HALF_YAW_COUNT) * _YAW_STEP_RAD
+    cosines, sines = np.cos(angles), np.sin(angles)
     for index in range(len(walls)):
         position, direction = walls[index]["position"], walls[index]["direction"]
         x, y = position[0] - pivot[0], position[1] - pivot[1]
         for patch in patches:
-            if patch[3] != direction or abs(patch[2] - position[2] - rise_m) > patch[4]:
+            is_level = abs(patch[2] - position[2] - rise_m) <= patch[REACH_COLUMN]
+            if patch[DIRECTION_COLUMN] != direction or not is_level:
                 continue
             for yaw in range(len(voters)):
-                angle = (yaw - _HALF_YAW_COUNT) * _YAW_STEP_RAD
-                dx = patch[0] - pivot[0] - x * math.cos(angle) + y * math.sin(angle)
-                dy = patch[1] - pivot[1] - x * math.sin(angle) - y * math.cos(angle)
+                dx = patch[0] - pivot[0] - x * cosines[yaw] + y * sines[yaw]
+                dy = patch[1] - pivot[1] - x * sines[yaw] - y * cosines[yaw]
                 first_i = math.floor(dx / _BIN_M) + _HALF_BIN_COUNT
                 first_j = math.floor(dy / _BIN_M) + _HALF_BIN_COUNT
                 for i in range(max(first_i, 0), min(first_i + 2, size)):

@@ -6,7 +6,8 @@ import numpy as np
 
 from tilemesh.localization.consistency import POINT_DTYPE
 from tilemesh.localization.localizer import Localizer
-from tilemesh.localization.relocalization import search_shift
+from tilemesh.localization.relocalization import search_pose
+from tilemesh.localization.scan_matching import Reference
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
@@ -31,5 +32,6 @@ def load_localization_kernels() -> None:
     base = model.build_view(state, Quality.GEOMETRY)
     state = model.merge_delta(state, base, model.fit_delta(store.take_samples(0), base).payload)
     view = model.build_view(state, Quality.GEOMETRY)
-    localizer.record_view(0, view)
-    search_shift(grid, {0: view}, np.zeros(1, POINT_DTYPE), 0, is_turned=False)
+    localizer.record_view(3, 0, view)
+    points = np.zeros(1, POINT_DTYPE)
+    search_pose(Reference(grid, {0: view}, points), points)

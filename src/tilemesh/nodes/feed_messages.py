@@ -6,7 +6,6 @@ from typing import Annotated, Final
 
 import msgspec
 
-from tilemesh.nodes.pose_messages import PoseAck as PoseAck
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
 from tilemesh.protocol.mission import MissionPlan
 

@@ -17,13 +17,13 @@ from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
-from tilemesh.nodes.pose_messages import PoseAck, PoseReport
 from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.pose_error import PoseState
 from tilemesh.protocol.radio import Send, SendReport
 from tilemesh.replication.registers.messages import REGISTER_MESSAGE_TYPES
 from tilemesh.replication.sharding.placement import plan_shards
@@ -36,8 +36,6 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             *MESSAGE_TYPES,
             AppearancePermit,
             *FEED_MESSAGE_TYPES,
-            PoseReport,
-            PoseAck,
             *REVALIDATION_MESSAGE_TYPES,
             Coverage,
             *NAVIGATION_MESSAGE_TYPES,
@@ -132,7 +130,7 @@ class MeshNode(ABC):
         platform, frame_bytes = self._context.platform, count_excess_frame_bytes(frame.depth.size)
         self._available_memory_bytes = self._context.plan.memory_bytes - frame_bytes
         frame = platform.correct_frame(now, frame)
-        if (frame.depth > 0).any() and not (platform.localizer and platform.localizer.is_lost):
+        if (frame.depth > 0).any() and platform.pose_state is not PoseState.LOST:
             self._context.observed_s = now
         self._handle_corrected_frame(now, frame)
 

@@ -49,6 +49,8 @@ class NavigationSpec(msgspec.Struct, frozen=True):
     """False for a recording, whose consecutive frames may be any distance apart."""
     odometry: OdometryKind = "unknown"
     """As the operator declares it. Only exact odometry gives the map no error radii."""
+    surveyed_radius_m: float = 0.3
+    """A drone that launches this near the entrance knows its pose. Any other matches the map."""
 
 
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):

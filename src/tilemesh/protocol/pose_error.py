@@ -1,5 +1,6 @@
 """The pose error of a delta's writer, which the tile's state keeps with the surface."""
 
+import math
 from enum import IntEnum
 from typing import Final, NamedTuple
 
@@ -21,9 +22,14 @@ class PoseState(IntEnum):
 
 class PoseError(NamedTuple):
     radius_code: int = 0
-    """The 90% error radius if the odometry drifts, in `UNCERTAINTY_UNIT_M`; 0 if negligible."""
+    """The 90% error radius, in `UNCERTAINTY_UNIT_M`; 0 if negligible."""
     is_drifting: bool = False
-    """The writer had found that its odometry drifts."""
+    """No scout sets this. Stored deltas have it, and it is part of their tiles' digests."""
+
+    @staticmethod
+    def from_radius(radius_m: float) -> "PoseError":
+        radius_code = min(math.ceil(radius_m / UNCERTAINTY_UNIT_M), 255)
+        return PoseError(radius_code * (radius_m > BASE_UNCERTAINTY_M))
 
     @staticmethod
     def from_bytes(data: bytes) -> "PoseError":

@@ -101,6 +101,7 @@ class SwarmSection(Section, frozen=True):
     navigation: Literal["planned", "explore"] = "planned"
     speed_m_s: Annotated[float, Meta(ge=0.05, le=20)] = 1.0
     launch_interval_s: Annotated[float, Meta(ge=0, le=600)] = 0.25
+    surveyed_radius_m: Annotated[float, Meta(ge=0, le=1e5)] = 0.3
     hotspot_drones: DroneCount | None = None
     """None: `requested_hotspot_count`."""
     hotspot_landings: Annotated[int, Meta(ge=1, le=1024)] = 3
@@ -136,6 +137,7 @@ class SwarmSection(Section, frozen=True):
             speed_m_s=self.speed_m_s,
             radius_m=self.radius_m,
             launch_interval_s=self.launch_interval_s,
+            surveyed_radius_m=self.surveyed_radius_m,
             flight_time_s=self.flight_time_s,
             autopilot_count=self.requested_hotspot_count if self.is_exploring else 0,
         )

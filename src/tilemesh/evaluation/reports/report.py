@@ -309,7 +309,7 @@ def _list_lost_scouts(nodes: Sequence[NodeSeries], down_nodes: Collection[str]) 
         for node in nodes
         for record in node.final_records[-1:]
         if node.name not in down_nodes
-        and record.status.get("samples", {}).get("buffered")
+        and any(map(record.status.get("samples", {}).get, ("buffered", "shed")))
         and (pose := record.status.get("pose"))
         and (pose["is_lost"] or not pose.get("is_verified", True))
     )

@@ -61,6 +61,9 @@ class Navigation:
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         if navigator := self._start_navigator(now):
+            if localizer := self._platform.localizer:
+                position = tuple(frame.position.tolist())
+                navigator.record_pose(now, position, localizer.is_verified, localizer.shift_count)
             self._execute_command(navigator.handle_frame(now, frame))
 
     def handle_message(self, now: float, source: int, message: Gossip | PriorityRegion) -> None:

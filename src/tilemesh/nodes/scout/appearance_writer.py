@@ -121,7 +121,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     @property
     def is_drained(self) -> bool:
         tiles = self._list_bulk_tiles() + self._list_marking_tiles()
-        has_features = not all(map(self._evidence.is_suspended, tiles))
+        has_features = bool(tiles) and not self._evidence.is_unverified
         has_writes = bool(self.list_tiles() or self.list_withheld_deltas())
         return not (self.store.has_samples or has_features or has_writes)
 
@@ -214,6 +214,8 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def _fit_delta(
         self, now: float, tile: int, version: int, base: TileView
     ) -> _AppearanceDelta | None:
+        if self._evidence.is_unverified:
+            return None
         store, replaces = self.store, self._refused_ids.pop(tile, [])
         is_bulk = self._writes[tile].write_class is WriteClass.APPEARANCE or self._is_urgent(tile)
         model = self._context.model.appearance

@@ -12,16 +12,15 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.localization.localizer import Localizer
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Shorts
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status
+from tilemesh.protocol.pose_error import PoseError, PoseState
 
 MIN_NOVELTY_M2: Final = 0.15
 """Less than this stays buffered while more may be seen."""
@@ -32,8 +31,6 @@ _PENDING_TILE_BYTES: Final = 468
 _GROWTH_M2: Final = 0.25
 _REDUNDANT_LIFETIME_S: Final = 15.0
 """Further frames may yet turn such samples into new surface."""
-_MAX_DETECTION_DELAY_S: Final = 20.0
-"""From the start of a wrong motion until the scout is lost."""
 
 
 @dataclass(slots=True)
@@ -47,15 +44,13 @@ class PendingTile:
     """The mean time at which the new surface was seen."""
     novelty_m2: float = 0.0
     uncertainty_m: float = 0.0
-    """The largest of the poses that its samples were taken from."""
+    """The largest of the verified poses that its samples were taken from."""
     is_contradicted: bool = False
     """Some of the novelty is mapped surface that the scout has seen through."""
     is_transit: bool = False
     """It was seen only on the way to the scout's own floor."""
     is_backlog: bool = False
     """It has evidence from before the end of an outage."""
-    is_suspended: bool = False
-    """Its write was due while the scout was lost, as it often is for seconds after a collapse."""
     needs_read: bool = False
     """Its evidence has been compared only with a cached base, which may be outdated."""
     replaces: list[DeltaId] = field(default_factory=list)
@@ -80,16 +75,13 @@ class Delta(FrozenDelta):
 
 
 class Evidence:
-    def __init__(self, context: NodeContext, pose_reporter: PoseReporter) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._pose_reporter = pose_reporter
         self._keeps_redundant = context.plan.send_redundant
         self._store = SampleStore(
             context.plan.grid, self._keeps_redundant, context.platform.charge_operations
         )
-        self._shift_count, self._was_lost = 0, False
-        self._trusted_s = -math.inf
-        """A lost scout's pose was right until this time."""
+        self._shift_count, self._was_unverified = 0, False
         self._delta_sample_count = 0
         self._sample_counts = {"observed": 0, "applied": 0, "redundant": 0, "shed": 0}
         self.ledger = DeltaLedger(context)
@@ -102,9 +94,7 @@ class Evidence:
 
     @property
     def is_unverified(self) -> bool:
-        """Whether the scout has restarted, and does not know yet that its pose is right."""
-        localizer = self._context.platform.localizer
-        return localizer is not None and not localizer.is_verified
+        return self._context.platform.pose_state is not PoseState.VERIFIED
 
     def get_sample_counts(self) -> dict[str, int]:
         return {
@@ -117,11 +107,6 @@ class Evidence:
 
     def count_unsaved_bytes(self) -> int:
         return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
-
-    def is_suspended(self, tile: int) -> bool:
-        """Return whether the samples of `tile` wait for the scout to know its pose."""
-        pending = self.pending.get(tile)
-        return self.is_unverified or (pending is not None and self._is_blocked(pending))
 
     def is_worth_writing(self, pending: PendingTile) -> bool:
         if self._is_blocked(pending):
@@ -138,8 +123,8 @@ class Evidence:
     ) -> Sequence[int]:
         """Buffer `frame`, and return the tiles that it sees."""
         localizer = self._context.platform.localizer
-        if localizer:
-            self._shed_misplaced_samples(now, localizer)
+        self._apply_pose_state()
+        uncertainty_m = localizer.uncertainty_m if localizer and localizer.is_verified else 0.0
         counts = self._store.add_frame(frame, observer, now)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant
@@ -152,19 +137,15 @@ class Evidence:
             if growth_m2 > 0:
                 pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
             if growth_m2 >= _GROWTH_M2:
-                pending.grown_s, pending.is_suspended = now, False
+                pending.grown_s = now
             pending.novelty_m2, pending.is_transit = novelty_m2, is_transit
             pending.is_contradicted = self._store.is_contradicted(tile)
-            if localizer and localizer.uncertainty_m > pending.uncertainty_m:
-                pending.uncertainty_m = localizer.uncertainty_m
+            pending.uncertainty_m = max(pending.uncertainty_m, uncertainty_m)
         return counts.visible_tiles
 
     def record_view(self, now: float, tile: int, view: TileView) -> None:
         """Drop the buffered samples that `view` makes redundant, and check it against frames."""
-        if localizer := self._context.platform.localizer:
-            localizer.record_view(tile, view)
-            localizer.verify_pose(now)
-            self._pose_reporter.record_read(now, tile, view)
+        self._context.platform.record_view(now, tile, view)
         self._sample_counts["redundant"] += self._store.record_view(tile, view)
         if tile in self._store:
             pending = self.pending.setdefault(tile, PendingTile(now, now, now))
@@ -204,7 +185,10 @@ class Evidence:
             return False
         tile = min(
             self.pending,
-            key=lambda t: self.pending[t].novelty_m2 / (1 + self.get_buffered_bytes(t)),
+            key=lambda t: (
+                not self._is_blocked(self.pending[t]),
+                self.pending[t].novelty_m2 / (1 + self.get_buffered_bytes(t)),
+            ),
         )
         self._shed_tile(tile)
         return True
@@ -213,26 +197,19 @@ class Evidence:
         self, tile: int, base_version: int, base: TileView, *, is_cached: bool = False
     ) -> Delta | None:
         """Train on the tile's buffered samples; return None if `base` already predicts them."""
-        if (origin := self.pending.get(tile)) is None:
+        self._apply_pose_state()
+        if (origin := self.pending.get(tile)) is None or self._is_blocked(origin):
             return None
-        context, localizer = self._context, self._context.platform.localizer
-        is_trusted = origin.last_seen_s <= self._trusted_s
-        if self._awaits_pose() and not is_trusted:
-            origin.is_suspended = True  # `add_frame` sheds the samples if the pose was wrong.
-            return None
-        if localizer and localizer.is_lost and not is_trusted:
-            self._shed_tile(tile)
-            return None
+        context = self._context
         del self.pending[tile]
         samples = self._store.take_samples(tile)
-        pose_error = self._pose_reporter.create_pose_error(origin.uncertainty_m)
+        pose_error = PoseError.from_radius(origin.uncertainty_m)
         fitted = context.model.fit_delta(samples, base, self._keeps_redundant, pose_error)
         if not fitted.payload:
             if is_cached:
                 self._requeue_crossings(tile, origin, samples.crossings)
             self._sample_counts["redundant"] += samples.sample_count
             return None
-        self._pose_reporter.record_write(tile, origin.uncertainty_m)
         submit = self.ledger.create_submit(
             tile, base_version, base, fitted.sample_count, fitted.payload
         )
@@ -295,32 +272,28 @@ class Evidence:
         self._requeue_samples(delta)
 
     def _is_blocked(self, pending: PendingTile) -> bool:
-        return pending.is_suspended and self._awaits_pose()
-
-    def _awaits_pose(self) -> bool:
-        """Return whether a lost or restarted scout keeps its samples until it knows its pose."""
+        """Return whether `pending` has samples from a pose that is still unverified."""
         localizer = self._context.platform.localizer
-        if localizer and localizer.is_lost:
-            return localizer.may_be_false_alarm
-        return self.is_unverified
+        if localizer is None or localizer.is_verified:
+            return False
+        return pending.last_seen_s > localizer.trusted_s
 
-    def _shed_misplaced_samples(self, now: float, localizer: Localizer) -> None:
-        """Shed the tiles that were seen from a pose that has proved wrong."""
-        if localizer.shift_count > self._shift_count:
+    def _apply_pose_state(self) -> None:
+        """Shed what was seen from a wrong pose. A pose that proves right gives it its radius."""
+        if (localizer := self._context.platform.localizer) is None:
+            return
+        has_shifted = localizer.shift_count > self._shift_count
+        if has_shifted or not (localizer.is_verified or localizer.may_be_false_alarm):
             for tile in self._store.list_tiles():
-                if tile not in self.pending or self.pending[tile].last_seen_s > self._trusted_s:
+                if tile not in self.pending or self.pending[tile].last_seen_s > localizer.trusted_s:
                     self._shed_tile(tile)
+        if has_shifted:
             self._store.clear_frames_and_views()
-            self._shift_count, self._trusted_s = localizer.shift_count, -math.inf
-        elif localizer.is_lost != self._was_lost:
-            # Only a wrong motion dates the error. A conflict with the map can have an old cause.
-            is_dated = localizer.may_be_false_alarm and not localizer.may_be_collapse
-            is_dated &= localizer.is_verified
-            self._trusted_s = now - _MAX_DETECTION_DELAY_S if is_dated else -math.inf
-        self._was_lost = localizer.is_lost
-        if localizer.is_lost and not localizer.may_be_false_alarm:
-            for tile in [tile for tile, pending in self.pending.items() if pending.is_suspended]:
-                self._shed_tile(tile)
+        if self._was_unverified and localizer.is_verified:
+            for pending in self.pending.values():
+                if pending.last_seen_s > localizer.trusted_s:
+                    pending.uncertainty_m = max(pending.uncertainty_m, localizer.uncertainty_m)
+        self._shift_count, self._was_unverified = localizer.shift_count, not localizer.is_verified
 
     def _shed_tile(self, tile: int) -> None:
         self.pending.pop(tile, None)

@@ -8,9 +8,8 @@ from typing import Any, Final
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.appearance_permit import AppearancePermit
 from tilemesh.nodes.coverage_messages import Coverage
-from tilemesh.nodes.feed_messages import DroneState, PoseAck, PositionBatch
+from tilemesh.nodes.feed_messages import DroneState, PositionBatch
 from tilemesh.nodes.mesh_node import MeshNode
-from tilemesh.nodes.pose_reporter import PoseReporter
 from tilemesh.nodes.priority_region import PriorityRegion, enclose_tiles
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
@@ -41,8 +40,7 @@ _OPEN_BUFFER_COUNT: Final = 32
 class Scout(MeshNode):
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(node_id, plan, platform, now)
-        self._pose_reporter = PoseReporter(self._context, now)
-        self._evidence = Evidence(self._context, self._pose_reporter)
+        self._evidence = Evidence(self._context)
         self._directory = ShardDirectory(self._context)
         self._forecast = GainForecast(self._context)
         self._schedule = WriteSchedule(self._context, self._forecast)
@@ -124,9 +122,6 @@ class Scout(MeshNode):
             self._context.reporter.handle_message(now, source, message)
             self._enforce_memory_limit(now)
             return
-        if isinstance(message, PoseAck):
-            self._pose_reporter.handle_ack(message)
-            return
         if isinstance(message, PriorityRegion):
             self._appearance.record_region(now, message)
         self._writer.handle_message(now, source, message)
@@ -148,13 +143,16 @@ class Scout(MeshNode):
         self._tick_s = now + _TICK_S * 1.01  # Sensor frames trigger the ticks while they come.
         self._track_attachment(now)
         self._appearance.schedule_training(now, self._schedule.is_sensing(now))
+        if localizer := self._context.platform.localizer:
+            localizer.verify_pose(now)
         if self._is_attached:
-            self._pose_reporter.poll(now)
             self._writer.poll(now)
-            if self._pose_reporter.allows_writes(now):
-                self._start_writes(now)
+            self._start_writes(now)
+            if self._evidence.is_unverified:
+                self._start_reads(now, self._context.platform.list_match_tiles(now))
+            else:
                 self._revalidate_tiles(now)
-                self._appearance.poll(now)
+            self._appearance.poll(now)
             self._enforce_memory_limit(now)
 
     def get_deadline(self) -> float:
@@ -167,7 +165,6 @@ class Scout(MeshNode):
         return (
             WORKING_MEMORY_BYTES
             + self._context.nbytes
-            + self._pose_reporter.nbytes
             + self._evidence.nbytes
             + self._writer.nbytes
             + self._appearance.nbytes
@@ -180,6 +177,8 @@ class Scout(MeshNode):
         evidence = self._evidence
         has_work = any(map(evidence.has_unwritten_gain, evidence.pending.values()))
         has_work = has_work or not self._appearance.is_drained
+        if evidence.pending and (localizer := self._context.platform.localizer):
+            has_work = has_work or localizer.is_match_pending
         return {
             **super().get_status(),
             "samples": evidence.get_sample_counts(),
@@ -189,7 +188,7 @@ class Scout(MeshNode):
             "backlog_sent_bytes": self._writer.backlog_sent_bytes,
             "pending_tiles": len(evidence.pending),
             "pending_novelty_m2": round(sum(p.novelty_m2 for p in evidence.pending.values()), 1),
-            "is_drained": not (has_work or evidence.delta_bytes) and self._pose_reporter.is_drained,
+            "is_drained": not (has_work or evidence.delta_bytes),
         }
 
     def _track_attachment(self, now: float) -> None:
@@ -232,9 +231,13 @@ class Scout(MeshNode):
         writer, write_class = self._writer, WriteClass.FRESH
         if not (writer.count_active_writes(write_class) or self._is_in_transit()):
             self._revalidator.poll(now, self._schedule.is_deployed)
-        shard_tiles = defaultdict(list)
-        for tile in sorted(self._revalidator.outdated_tiles.difference(writer.list_tiles())):
-            shard_tiles[self._context.placement.tile_shards[tile]].append(tile)
+        self._start_reads(now, sorted(self._revalidator.outdated_tiles))
+
+    def _start_reads(self, now: float, due_tiles: list[int]) -> None:
+        writer, write_class, shard_tiles = self._writer, WriteClass.FRESH, defaultdict(list)
+        for tile in due_tiles:
+            if tile not in writer:
+                shard_tiles[self._context.placement.tile_shards[tile]].append(tile)
         for shard, tiles in shard_tiles.items():
             for tile in tiles[: writer.count_free_slots(shard, write_class)]:
                 writer.start_read(now, tile, write_class)

@@ -17,7 +17,6 @@ from tilemesh.nodes.feed_messages import (
     count_view_bytes,
 )
 from tilemesh.nodes.mesh_node import MeshNode
-from tilemesh.nodes.pose_messages import PoseAck, PoseReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import PriorityRegion, RegionDispatcher, TaskStatus
 from tilemesh.nodes.shard_directory import ShardDirectory
@@ -34,7 +33,6 @@ from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, ReadReply, Redirect, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
-from tilemesh.protocol.pose_error import PoseError
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.registers.messages import HolderAnnouncement, RegisterReply
 from tilemesh.replication.sharding.placement import plan_shards
@@ -87,7 +85,6 @@ class Tablet(MeshNode):
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.operator_state = OperatorState(context, now)
-        self._pose_acks: dict[int, PoseAck] = {}
         self._tick_s = self._status_s = self._view_s = now
         self._recent_geometry_bytes = 0.0
         self._view_bytes = 0
@@ -166,8 +163,6 @@ class Tablet(MeshNode):
             case RestoreReply() if message.shard in self._subscriptions:
                 merged_tiles = self._restorer.handle_reply(message)
                 self._subscriptions[message.shard].request_views(now, merged_tiles)
-            case PoseReport():
-                self._pose_acks[source] = self._poses.record_report(now, source, message)
             case RegisterReply() | HolderAnnouncement():
                 self.operator_state.client.handle_message(now, source, message)
             case TaskStatus():
@@ -196,11 +191,9 @@ class Tablet(MeshNode):
         self._exchange_registers(now)
         self._witness.poll(now)
         self._restorer.poll(now)
-        if is_status_due := now >= self._status_s:
+        if now >= self._status_s:
             self._store_status(now)
         self._store.sync()
-        while is_status_due and self._pose_acks and not self._store.failure:
-            self._context.send_message(now, *self._pose_acks.popitem(), TrafficClass.DELTA)
         if (priority_tiles := self._requested_priority_tiles) is not self._priority_tiles:
             self._priority_tiles = priority_tiles
             self._contacts.set_priority_tiles(priority_tiles)
@@ -273,8 +266,7 @@ class Tablet(MeshNode):
                 if (held := self._views.get_name(view.tile)) and held.version == view.version:
                     self._restorer.record_observation_time(view.tile, metadata.observed_s)
                 self._contacts.record_evidence_time(now, view.tile, metadata.observed_s)
-                pose_error = PoseError(metadata.radius_code, metadata.is_drifting)
-                if self._poses.record_pose_error(view.tile, pose_error):
+                if self._poses.record_radius(view.tile, metadata.radius_code):
                     self._status_s = now  # The radius is committed together with its view.
             self._stalls.record_index(batch.views[0].tile, batch.index)
 
@@ -335,7 +327,7 @@ class Tablet(MeshNode):
                 contacts.joined_s,
                 [stall for stall in stalls if stall],
                 self._poses.encode_uncertainties(),
-                self._poses.lost_s,
+                {},
                 contacts.floor_silence_s,
                 contacts.priority_visit_s,
                 contacts.tile_visits.tobytes(),
@@ -343,10 +335,7 @@ class Tablet(MeshNode):
                     self.operator_state.get_resync_deadline(),
                     *(s.get_resync_deadline() for s in subscriptions.values()),
                 ),
-                bytes(self._poses.radius_codes) if any(self._poses.radius_codes) else b"",
-                self._poses.has_drifted_tiles,
                 unlocated_s=contacts.unlocated_s,
-                displaced_scouts=sorted(self._poses.displaced_scouts),
                 floor_visits=contacts.floor_visits.tobytes(),
                 marker_deadline_s=math.inf if self.operator_state.is_fetching else 0.0,
                 markers_read_at=self.operator_state.stored_read_at,

@@ -143,7 +143,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     tile_uncertainties: bytes = b""
     """By tile, the largest that a writer has reported, in `UNCERTAINTY_UNIT_M`; empty if none."""
     lost_s: dict[str, float] = {}
-    """By name, when a scout last reported that it is lost."""
+    """The lost scouts, in databases that lack `ReportedPosition.pose_state`."""
     floor_silence_s: dict[int, float] = {}
     """The last contact of each floor on which drones fell silent and none was heard since."""
     priority_visit_s: float | None = None
@@ -152,13 +152,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """By tile, when a scout last observed it, or 0 if unknown: whole seconds as `VISIT_DTYPE`."""
     resync_deadline_s: float = 0.0
     """Until then, the restarted tablet is fetching versions that it may have served before."""
-    tile_radius_codes: bytes = b""
-    has_drifted_tiles: bool = False
-    """From the `PoseError` of the tiles' states: each radius, and whether any has drift."""
     unlocated_s: dict[str, float] = {}
     """By name, the end of the gap in the statuses since which a scout has not been heard."""
-    displaced_scouts: list[int] = []
-    """The ids of those whose last `PoseReport` had `is_displaced`."""
     floor_visits: bytes = b""
     """Like `tile_visits`, by floor and column. Empty unless two floors share a layer of tiles."""
     marker_deadline_s: float = 0.0

@@ -1,1 +1,0 @@
-"""Flies the scouts of a small world with their localizers, and displaces them."""

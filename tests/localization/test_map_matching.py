@@ -1,0 +1,68 @@
+"""A pose is verified only by a unique match with the map, which later frames confirm."""
+
+import math
+
+import pytest
+
+from testbed.localization.flights import DRIFT, build_flight_world
+from testbed.localization.map_matches import MappedWorld
+from testbed.localization.planned_flights import create_world
+
+NOISE = "sensor.attitude_noise_deg=0.5", "sensor.outliers=0.005"
+
+
+@pytest.fixture(scope="module")
+def mapped():
+    return MappedWorld(build_flight_world(*NOISE, "seed=41"), 60)
+
+
+def list_outcomes(mapped, start, *error, timeout_s=30):
+    return [mapped.fly_scout(n, start, 40, *error, timeout_s=timeout_s) for n in mapped.scout_ids]
+
+
+def count_verified(outcomes):
+    """Every verified pose must be right."""
+    verified = [outcome for outcome in outcomes if outcome.delay_s < math.inf]
+    assert all(outcome.error_m < 0.3 and outcome.error_deg < 2.5 for outcome in verified)
+    return len(verified)
+
+
+def test_sound_restarted_scouts_are_verified_and_keep_their_samples(mapped):
+    outcomes = list_outcomes(mapped, "restart")
+    assert count_verified(outcomes) == len(outcomes)
+    assert not any(outcome.is_shifted for outcome in outcomes)
+
+
+@pytest.mark.parametrize(
+    ("offset_m", "yaw_deg"), [((0.4, 0.3, 0), 5), ((0, -0.5, 0), -5), ((0, 0, 0), 3)]
+)
+def test_placement_error_is_corrected_before_the_pose_is_verified(mapped, offset_m, yaw_deg):
+    outcomes = list_outcomes(mapped, "unsurveyed", offset_m, yaw_deg)
+    assert count_verified(outcomes) >= 3
+    assert all(outcome.is_shifted for outcome in outcomes if outcome.delay_s < math.inf)
+
+
+@pytest.mark.parametrize("start", ["restart", "surveyed"])
+@pytest.mark.parametrize(
+    ("offset_m", "yaw_deg"), [((-2, 1.5, 0), 0), ((0, 0, 1), 0), ((1, 0, 0), 15)]
+)
+def test_error_within_the_search_range_is_found(mapped, start, offset_m, yaw_deg):
+    assert count_verified(list_outcomes(mapped, start, offset_m, yaw_deg)) >= 2
+
+
+@pytest.mark.parametrize("start", ["restart", "surveyed"])
+@pytest.mark.parametrize(("offset_m", "yaw_deg"), [((0, 7.5, 0), 0), ((0, 0, 0), 90)])
+def test_error_beyond_the_search_range_gives_no_wrong_pose(mapped, start, offset_m, yaw_deg):
+    count_verified(list_outcomes(mapped, start, offset_m, yaw_deg, timeout_s=20))
+
+
+def test_map_from_drifting_odometry_verifies_restarted_scouts():
+    mapped = MappedWorld(build_flight_world(*NOISE, *DRIFT, "seed=42"), 60)
+    assert count_verified(list_outcomes(mapped, "restart")) >= 3
+
+
+def test_parallel_walls_verify_no_pose(tmp_path):
+    mapped = MappedWorld(create_world(tmp_path, "straight_corridor", "duration_s=40"), 40)
+    node_id = mapped.scout_ids[-4]
+    for offset_m in [(0, 0, 0), (1.5, 0, 0)]:
+        assert mapped.fly_scout(node_id, "restart", 20, offset_m, timeout_s=10).delay_s == math.inf
