@@ -63,7 +63,7 @@ def test_stored_records_have_the_layout_of_their_format_version():
     _, database, states = create_tiles(16, 16)
     records = dict(store.TILES.scan(database, 0))
     digest_data = states[1].digest.to_bytes(4, "little")
-    assert store.FORMAT_VERSION == 6
+    assert store.FORMAT_VERSION == 7
     assert records[1].difference == bytes.fromhex("0000 0200 0300 0100") + digest_data
     assert [version for version, record in records.items() if record.snapshot] == [16]
     assert zlib.decompress(records[16].snapshot, -12) == states[16].to_bytes()
