@@ -14,6 +14,13 @@ PAGE_BYTES = 4096
 class FileDisk(SqliteDisk):
     drop_unsynced = FakeDisk.drop_unsynced
 
+    def on_sync(self):
+        """The cluster replaces it."""
+
+    def sync(self):
+        super().sync()
+        self.on_sync()
+
 
 def restart_from_file(cluster, node_id, path, image, flash_bytes=None, redo_image=b""):
     path.write_bytes(image)

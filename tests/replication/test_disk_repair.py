@@ -82,7 +82,7 @@ def test_lone_replica_keeps_its_log_on_a_well_filled_flash(tmp_path, name, used_
     )
     cluster.cut_links.clear()
     cluster.run_for(120)
-    assert cluster.is_healthy()
+    assert cluster.is_healthy() == (used_share <= 0.8)  # A fuller member leaves its shard.
     assert count_deltas(disk.database) > 200
 
 

@@ -1,9 +1,11 @@
-"""A repair copies a log only to replicas that have room for it."""
+"""A log goes only to replicas that have room for it, and full ones still serve it."""
 
 import pytest
 
-from testbed.replication.clients import Writer
+from testbed.replication.clients import Client, Writer, create_read
 from testbed.replication.cluster import start_cluster
+from testbed.replication.damage import restart_from_file
+from tilemesh.protocol.messages import ReadReply
 
 
 @pytest.mark.parametrize("has_spare", [False, True])
@@ -23,3 +25,47 @@ def test_repair_fills_no_replica_that_the_log_does_not_fit(has_spare):
     assert [cluster.get_status(n).get("disk_errors", 0) for n in small_ids] == [0] * len(small_ids)
     assert cluster.get_configuration().in_sync == ((1, 2, 7) if has_spare else (1, 2))
     assert writer.acknowledged_s[-1] > cluster.now - 5
+
+
+def start_on_small_flash(tmp_path, replica_count, flash_sizes):
+    """Return a cluster whose first replicas have `flash_sizes`, and a writer that fills them."""
+    cluster = start_cluster(replica_count=replica_count, max_base_age=16)
+    for node_id, flash_bytes in enumerate(flash_sizes, 1):
+        disk, path = cluster.replicas[node_id].disk, tmp_path / f"{node_id}.sqlite"
+        restart_from_file(cluster, node_id, path, disk.create_image(), flash_bytes)
+        cluster.run_for(10)
+    return cluster, Writer(cluster, padding_bytes=1000)
+
+
+def assert_serves_every_delta(cluster):
+    cluster.run_until(cluster.find_leader, 60)
+    (reply,) = Client(cluster).send_request(cluster.find_leader(), create_read(), wait_s=5)
+    assert isinstance(reply, ReadReply)
+    assert reply.view.version == len(cluster.merges) > 30
+
+
+@pytest.mark.parametrize(
+    "flash_sizes", [(400_000,) * 3, (400_000, 450_000, 500_000), (2**26, 400_000, 600_000)]
+)
+def test_full_replicas_take_no_delta_and_serve_reads_through_restarts(tmp_path, flash_sizes):
+    cluster, writer = start_on_small_flash(tmp_path, 3, flash_sizes)
+    cluster.run_for(400)
+    assert writer.acknowledged_s[-1] < cluster.now - 60
+    assert cluster.get_status(cluster.find_leader())["shards"][0]["out_of_flash"]
+    assert_serves_every_delta(cluster)
+    for node_ids in ([1], [2], [3], [1, 2, 3]):
+        for node_id in node_ids:
+            cluster.crash_replica(node_id)
+        cluster.run_for(20)
+        cluster.start_all().run_for(60)
+        assert_serves_every_delta(cluster)
+    assert cluster.sum_counter("disk_errors") == 0
+
+
+@pytest.mark.parametrize("full_count", [1, 2, 3])
+def test_full_members_are_replaced_before_a_write_fails(tmp_path, full_count):
+    cluster, writer = start_on_small_flash(tmp_path, 6, [400_000] * full_count)
+    cluster.run_for(300)
+    assert writer.acknowledged_s[-1] > cluster.now - 5
+    assert min(cluster.get_configuration().in_sync) > full_count
+    assert (len(cluster.get_configuration().in_sync), cluster.sum_counter("disk_errors")) == (3, 0)

@@ -20,6 +20,8 @@ from tilemesh.replication.wire import encode_message
 
 _BUSY_LOAD: Final = 0.4
 _MAX_FREE_BYTES: Final = 2**32 - 1
+_RESERVE_FLASH_FRACTION: Final = 1 / 16
+_MAX_RESERVE_BYTES: Final = 2**20
 
 
 class _Outgoing(NamedTuple):
@@ -44,6 +46,10 @@ class ReplicaContext:
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
         self.can_store = True
+        self.is_flash_low = False
+        """Leaders then send this replica no new delta. It needs the rest of its flash to stay in
+        sync and serve reads: for terms, configurations, and the deltas that are on their way.
+        """
         self.flash_bytes_per_log_byte = math.inf
         self.single_copy_s = -math.inf
         self.is_memory_low = False
@@ -112,6 +118,11 @@ class ReplicaContext:
             self._transmit(now, outgoing)
 
     def sync_disk(self) -> None:
+        if flash_bytes := self._disk.flash_bytes:
+            # Free pages inside the database do not count, since the redo log cannot use them.
+            page_count = self._read_pragma("max_page_count") - self._read_pragma("page_count")
+            reserve_bytes = min(_RESERVE_FLASH_FRACTION * flash_bytes, _MAX_RESERVE_BYTES)
+            self.is_flash_low = page_count * self._read_pragma("page_size") < reserve_bytes
         self._disk.sync()
 
     def renew_incarnation(self) -> None:

@@ -8,7 +8,6 @@ repairs its records, and recovers from its peers.
 import math
 import sqlite3
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from typing import Any, Final, NamedTuple
 
 import msgspec
@@ -55,7 +54,6 @@ from tilemesh.replication.wire import (
 _IDLE_TICK_S: Final = 0.5
 _BUSY_TICK_S: Final = 0.2
 _REOPEN_DELAY_S: Final = 1.0
-_MIN_FREE_BYTES: Final = 32_768
 _WRITE_RETRY_DELAY_S: Final = 10.0
 """A replica that cannot write ignores entries meanwhile, and so can help others recover."""
 _FIXED_BYTES: Final = 112_640 + 80_000 + 8192
@@ -179,6 +177,7 @@ class ReplicationService:
         return {
             **dict.fromkeys(_COUNTERS, 0),
             **context.counters,
+            "is_flash_low": context.is_flash_low,
             "peak_writers": context.peak_writer_count,
             "longest_wait_s": round(context.longest_wait_s, 3),
             **self._get_recovery_status(),
@@ -198,6 +197,7 @@ class ReplicationService:
                     "dormant": shard.group.is_dormant,
                     "recovering": shard.group.is_recovering,
                     "withholding": shard.is_withholding,
+                    "out_of_flash": shard.is_out_of_flash,
                     "commit_index": shard.log.commit_index,
                     "applied_index": shard.log.record.applied_index,
                 }
@@ -294,12 +294,9 @@ class ReplicationService:
         return tiles
 
     def is_disk_failing(self, now: float) -> bool:
-        """Return whether the disk is closed or full, or a write has failed in the last retries."""
-        if self._is_open and now - self._write_failure_s >= 3 * _WRITE_RETRY_DELAY_S:
-            with suppress(sqlite3.Error):
-                has_failed = self._write_failure_s > -math.inf
-                return has_failed and self._context.measure_free_bytes() < _MIN_FREE_BYTES
-        return True
+        """Return whether the disk is closed or low on flash, or a recent write has failed."""
+        has_failed = now - self._write_failure_s < 3 * _WRITE_RETRY_DELAY_S
+        return not self._is_open or has_failed or self._context.is_flash_low
 
     def _can_store(self, now: float) -> bool:
         return now - self._write_failure_s >= _WRITE_RETRY_DELAY_S

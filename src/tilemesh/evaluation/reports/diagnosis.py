@@ -55,8 +55,11 @@ def list_full_disks(nodes: Sequence[NodeSeries], flash_bytes: int) -> tuple[str,
         node.name
         for node in nodes
         if any(
-            record.status.get("disk_errors")
-            and record.counters.flash_bytes >= _FULL_DISK_SHARE * flash_bytes
+            record.status.get("is_flash_low")
+            or (
+                record.status.get("disk_errors")
+                and record.counters.flash_bytes >= _FULL_DISK_SHARE * flash_bytes
+            )
             for record in node.final_records
         )
     )

@@ -91,7 +91,8 @@ def _read_series(directory: RunDirectory, plan: MissionPlan, node_id: int) -> No
             version, members = state.get("configuration", [state["commit_index"]]), state["members"]
             voters = tuple(version), tuple(members), tuple(state.get("voters", members))
             shard_voters.setdefault(int(shard), {}).setdefault(voters, record.t)
-            if state.get("dormant") or (state["role"] == "leader" and state.get("connected", True)):
+            is_writable = state.get("connected", True) and not state.get("out_of_flash")
+            if state.get("dormant") or (state["role"] == "leader" and is_writable):
                 shard_writable_s[int(shard)] = record.t
             if state.get("withholding"):
                 withholding_times_s.append(record.t)

@@ -99,6 +99,20 @@ class WriteServer:
             + len(self._queued_bases) * _QUEUED_BASE_BYTES
         )
 
+    @property
+    def is_out_of_flash(self) -> bool:
+        """No delta is taken then, so that the members stay in sync and serve reads."""
+        needs_two_copies = len(self._log.configuration.in_sync) > 1
+        return self._context.is_flash_low or (
+            needs_two_copies and not self.leader.has_flash_for_two_copies()
+        )
+
+    def hand_over_if_flash_is_low(self, now: float) -> None:
+        leader, successors = self.leader, self.leader.list_followers_with_flash()
+        is_idle = not (leader.is_transferring or leader.is_configuration_pending)
+        if self._context.is_flash_low and successors and is_idle and leader.can_commit(now):
+            leader.start_transfer(now, min(successors))
+
     def check_spread(self, now: float) -> bool:
         """Return whether deltas may be acknowledged, and set `leader.withheld_at` by that."""
         leader = self.leader
@@ -196,6 +210,7 @@ class WriteServer:
         if (
             not self.grants
             or self.leader.is_transferring
+            or self.is_out_of_flash
             or len(self._pending) >= _MAX_PENDING_COUNT_FOR_GRANTS
             or self._is_base_queue_full()
         ):
@@ -237,6 +252,7 @@ class WriteServer:
             self._machine.epoch == self._log.epoch
             and len(self._pending) < self._limit_count(_MAX_PENDING_COUNT)
             and not self.leader.is_transferring
+            and not self.is_out_of_flash
         )
 
     def _is_restorable(self, delta_id: DeltaId, source_epoch: int) -> bool:
@@ -297,6 +313,7 @@ class WriteServer:
         if (
             len(self._pending) >= self._limit_count(_MAX_PENDING_COUNT)
             or self.leader.is_transferring
+            or self.is_out_of_flash
         ):
             return False
         age = self._versions[delta.tile] + self._pending_counts[delta.tile] - delta.base_version

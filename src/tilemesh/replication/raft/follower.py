@@ -96,13 +96,18 @@ class Follower:
             None if log.has_backlog else round(100 * self._host.mesh.get_load()),
             self._host.plan.get_floor(self._host.get_position()[2]),
             self._host.can_store,
-            None
-            if self._host.node_id in configuration.in_sync
-            else self._host.measure_free_bytes(),
+            self._measure_free_bytes(),
         )
         self._host.send_message(
             self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.group), priority=3
         )
+
+    def _measure_free_bytes(self) -> int | None:
+        """An in-sync member reports only that its flash is low, as 0."""
+        if self._host.is_flash_low:
+            return 0
+        is_in_sync = self._host.node_id in self._log.configuration.in_sync
+        return None if is_in_sync else self._host.measure_free_bytes()
 
     def _store_entries(self, append: Append[Any]) -> bool:
         """Return False if the log lacks the entry that precedes those of `append`."""

@@ -27,6 +27,7 @@ class Host(Protocol):
     random: Random
     counters: Counter[str]
     can_store: bool
+    is_flash_low: bool
     single_copy_s: float
     """When a group that this replica leads last lacked a second copy."""
 

@@ -171,6 +171,14 @@ class Leader:
         floors = (self.followers[voter.node_id].floor for voter in self._list_in_sync_followers())
         return [host.plan.get_floor(host.get_position()[2]), *(f for f in floors if f is not None)]
 
+    def list_followers_with_flash(self) -> list[int]:
+        """Return the in-sync followers that have not reported low flash."""
+        in_sync_ids = (voter.node_id for voter in self._list_in_sync_followers())
+        return [node_id for node_id in in_sync_ids if self.followers[node_id].free_bytes != 0]
+
+    def has_flash_for_two_copies(self) -> bool:
+        return len(self.list_followers_with_flash()) + (not self._host.is_flash_low) >= 2
+
     def can_commit(self, now: float) -> bool:
         return self.is_stored(0) and not any(self.is_late(now, v.node_id) for v in self._awaited)
 

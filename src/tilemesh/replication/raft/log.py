@@ -138,10 +138,6 @@ class Log(ABC, Generic[Command]):
     def estimate_bytes_after(self, index: int) -> int:
         return _MARK_BYTES * (len(self._marks) - bisect.bisect_right(self._marks, index))
 
-    def estimate_missing_bytes(self, index: int) -> float:
-        """Return `estimate_bytes_after`, weighted by what those entries take on a disk."""
-        return self.estimate_bytes_after(index)
-
     def find_index_before(self, byte_count: int) -> int:
         """Return an index that about `byte_count` bytes follow; 0 if the log is shorter."""
         mark = len(self._marks) - 1 - byte_count // _MARK_BYTES

@@ -125,7 +125,7 @@ class AppendReply(GroupMessage, frozen=True, tag=34):
     can_store: bool = True
     """False while the sender's disk refuses writes."""
     free_bytes: Unsigned | None = None
-    """Of the sender's disk. None if the sender is in sync, and so needs no copy."""
+    """Of the sender's disk. 0 if its flash is low, else None if it is in sync and needs no copy."""
 
 
 class VoteRequest(GroupMessage, frozen=True, tag=35):

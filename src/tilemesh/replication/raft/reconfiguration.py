@@ -106,7 +106,9 @@ class Reconfigurer:
         if progress and progress.replied_round:
             self._free_bytes[replica] = progress.free_bytes
         free_bytes = self._free_bytes.get(replica)
-        missing_bytes = self._log.estimate_missing_bytes(progress.match_index if progress else 0)
+        if free_bytes == 0 and self._log.configuration.allows_commits:
+            return False  # Its flash is low. It still serves to end a seal.
+        missing_bytes = self._log.estimate_bytes_after(progress.match_index if progress else 0)
         ratio = min(_FLASH_BYTES_PER_LOG_BYTE, self._host.flash_bytes_per_log_byte)
         return free_bytes is None or ratio * missing_bytes <= free_bytes
 
@@ -344,7 +346,11 @@ class Reconfigurer:
         return all(self._leader.followers[r].replied_s > self._lost_s for r in other_ids)
 
     def _is_stuck(self, now: float, progress: FollowerProgress) -> bool:
+        """A member with low flash stays only if reads need it, and the log then takes no delta."""
         timeout_s = self._host.peers.scale_timeout(_STUCK_TIMEOUT_S)
+        is_low_member = progress.role is Role.MEMBER and progress.free_bytes == 0
+        if is_low_member and self._leader.has_flash_for_two_copies():
+            return True
         return not progress.can_store or now - progress.waiting_s > timeout_s
 
 

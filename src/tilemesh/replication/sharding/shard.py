@@ -114,6 +114,10 @@ class Shard:
         return not self._restorer.is_idle
 
     @property
+    def is_out_of_flash(self) -> bool:
+        return self._writes is not None and self._writes.is_out_of_flash
+
+    @property
     def has_writers(self) -> bool:
         return self._writes is not None and bool(self._writes.grants)
 
@@ -229,6 +233,7 @@ class Shard:
         if self._writes and self.is_withholding:
             self._writes.check_spread(now)
         if self._writes:
+            self._writes.hand_over_if_flash_is_low(now)
             self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
 
     def advance(self, now: float, changed_tiles: set[int]) -> float:
