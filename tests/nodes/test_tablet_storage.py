@@ -5,6 +5,7 @@ import itertools
 import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
@@ -122,6 +123,20 @@ def test_damaged_map_of_another_mission_is_not_salvaged(path, name):
     with open_disk(path) as disk:
         assert MapWriter(disk, LAYOUT).rebuild_count == 1
     assert read_versions(path) == {}
+
+
+@pytest.mark.parametrize("is_own", [False, True])
+def test_layout_names_the_mission_if_both_owner_pages_are_damaged(path, is_own):
+    expected = read_versions(path)
+    with open_disk(path) as disk:
+        root_pages = dict(disk.database.execute("SELECT name, rootpage FROM sqlite_schema"))
+    for name in ("owner", "sqlite_autoindex_owner_1"):
+        flip_bit(path, 4096 * (root_pages[name] - 1), 6)
+    layout = LAYOUT if is_own else msgspec.structs.replace(LAYOUT, mission_id="another")
+    with open_disk(path) as disk:
+        assert MapWriter(disk, layout).rebuild_count == 1
+    assert expected
+    assert read_versions(path) == (expected if is_own else {})
 
 
 def test_tablet_that_cannot_open_its_disk_starts_once_it_can(start_swarm):

@@ -91,6 +91,20 @@ def test_failed_write_is_diagnosed(tmp_path, expected):
             assert diagnose_failure(raised.value, own, lambda _: None) is expected
 
 
+def test_replica_retries_a_locked_database_instead_of_waiting(cluster, paths, tmp_path):
+    follower = cluster.list_followers()[0]
+    assert cluster.replicas[follower].disk.database.execute("PRAGMA busy_timeout").fetchone() == (
+        0,
+    )
+    cluster.run_for(1)
+    with closing(sqlite3.connect(paths[follower])) as other:
+        other.execute("BEGIN IMMEDIATE")
+        cluster.run_for(30)
+    assert cluster.get_status(follower)["disk_errors"] > 5
+    cluster.run_until(cluster.is_healthy, 60)
+    assert_nothing_was_discarded(cluster, tmp_path)
+
+
 @pytest.mark.parametrize("name", ["tiles", "sqlite_autoindex_log_1"])
 def test_log_outlasts_a_damaged_page_without_any_peer(cluster, paths, name, caplog):
     for node_id in paths:

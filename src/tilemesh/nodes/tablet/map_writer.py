@@ -114,8 +114,8 @@ class MapWriter:
         """Return the views for a new database. The swarm has only the newest, and may be gone."""
         earlier_views: list[StoredView] = []
         with suppress(*DATABASE_ERRORS), closing(copy_to_memory(self._disk.database)) as copy:
-            if may_salvage(copy, Owner(self._layout.mission_id, "tablet")):
-                store = TabletStore(copy)
+            store, owner = TabletStore(copy), Owner(self._layout.mission_id, "tablet")
+            if may_salvage(copy, owner, lambda: store.read_layout().mission_id):
                 views = self.newest_views = self.newest_views or store.salvage_newest_views()
                 self._sequence = max([self._sequence, *(view.sequence for view in views.values())])
                 stored_views = store.salvage_views(range(self._sequence))

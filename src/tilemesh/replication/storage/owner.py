@@ -1,6 +1,7 @@
 """The record by which an SQLite database names its mission and its node."""
 
 import sqlite3
+from collections.abc import Callable
 from contextlib import closing, suppress
 from typing import Final
 
@@ -61,15 +62,23 @@ def salvage_owner(damaged: sqlite3.Connection) -> Owner | None:
         return read_owner(intact)
 
 
-def may_salvage(damaged: sqlite3.Connection, owner: Owner) -> bool:
-    """Without a readable record, the index decides. That of an earlier release names nobody."""
+def may_salvage(
+    damaged: sqlite3.Connection, owner: Owner, read_mission_id: Callable[[], str]
+) -> bool:
+    """Without a readable record, the index decides, unless it names nobody, as in earlier releases.
+
+    Then `read_mission_id` does, from another page.
+    """
     if OWNER.schema not in read_schema(damaged):
         return False
     if stored_owner := salvage_owner(damaged):
         return stored_owner == owner
     with suppress(*DATABASE_ERRORS):
-        return OWNER.list_items(damaged, _NAME_ID, b"") in ([], [str(owner).encode()])
-    return True
+        if names := OWNER.list_items(damaged, _NAME_ID, b""):
+            return names == [str(owner).encode()]
+    with suppress(msgspec.DecodeError, *DATABASE_ERRORS):
+        return read_mission_id() == owner.mission_id
+    return False
 
 
 def check_owner(database: sqlite3.Connection, expected: Owner) -> None:
