@@ -250,14 +250,14 @@ def read_memberships(telemetry_path):
 
 
 def check_spread(run_directory, faults):
-    """Return `Observations.can_spread`, from the last waypoint of each replica's true flight."""
+    """Return `Observations.can_spread`, from the end of each replica's true trajectory."""
     plan = json.loads((run_directory / "plan.json").read_text())
     levels_m, floors = plan["floor_levels_m"], []
     destroyed = {node for fault in faults if fault["kind"] == "destroy" for node in fault["nodes"]}
-    for path in run_directory.glob("flights/replica-*.jsonl"):
-        legs = [record[1] for record in parse_json_lines(path.read_text()) if record[0] == "leg"]
-        if legs and path.stem not in destroyed:
-            floors.append(max(1, bisect.bisect_right(levels_m, legs[-1][0][-1][3])))
+    for path in run_directory.glob("trajectories/replica-*.csv"):
+        if path.stem not in destroyed:
+            z = float(path.read_text().splitlines()[-1].split(",")[3])
+            floors.append(max(1, bisect.bisect_right(levels_m, z)))
     is_required = plan.get("placement") == "across_floors" and plan["replica_count"] > 3
     return not (is_required and floors) or max(floors) - min(floors) >= min(2, len(levels_m) // 2)
 

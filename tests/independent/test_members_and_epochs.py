@@ -15,7 +15,7 @@ from testbed.independent.examples import (
     create_read,
     create_submit,
 )
-from testbed.independent.observations import read_memberships
+from testbed.independent.observations import check_spread, read_memberships
 from testbed.independent.stored_logs import read_original_versions
 from testbed.independent.violations import find_violations
 from testbed.independent.write_checks import check_base_age, check_refused_not_applied
@@ -206,3 +206,16 @@ def test_applied_delta_may_lack_its_acknowledgement_only_without_a_spread(can_sp
     observations = run.create_observations()
     observations.can_spread = can_spread
     assert ("check_every_delta_resolved" in find_violations(observations)) == can_spread
+
+
+@pytest.mark.parametrize(
+    ("destroyed", "expected"), [(["replica-001"], True), (["replica-004"], False)]
+)
+def test_spread_is_judged_by_the_survivors_last_true_positions(tmp_path, destroyed, expected):
+    plan = {"floor_levels_m": [0, 3], "placement": "across_floors", "replica_count": 4}
+    (tmp_path / "plan.json").write_text(json.dumps(plan))
+    (tmp_path / "trajectories").mkdir()
+    for number, z in enumerate((-0.1, 0.3, 2.9, 3.3), 1):
+        text = f"t,x,y,z,yaw_deg\n0,1,1,4,0\n9,1,1,{z},0\n"
+        (tmp_path / f"trajectories/replica-00{number}.csv").write_text(text)
+    assert check_spread(tmp_path, [{"kind": "destroy", "nodes": destroyed}]) == expected
