@@ -200,6 +200,24 @@ def test_repair_restores_no_deleted_record_and_no_earlier_value():
     assert read_terms(open_disk(disk, 2)) == {1: 1, 2: 2}
 
 
+@pytest.mark.parametrize("seed", range(10))
+def test_repair_follows_writes_and_deletions_of_single_records(seed):
+    choose, disk, expected = random.Random(seed), open_disk(FakeDisk()), {}
+    for term in range(200):
+        if choose.random() < 0.4:
+            store.LOG.delete(disk.database, 0, index := choose.randrange(1, 12))
+            expected.pop(index, None)
+        else:
+            expected[index := choose.randrange(1, 12)] = term
+            store.LOG.write(disk.database, 0, index, store.StoredEntry(term, None))
+    disk.database.execute(
+        "UPDATE log SET record = x'00' WHERE rowid = (SELECT max(rowid) FROM log)"
+    )
+    disk.database.execute("DELETE FROM log WHERE log_index % 3 = 0")
+    disk.sync()
+    assert read_terms(open_disk(disk, 2)) == expected
+
+
 def test_applied_index_adds_no_frame_and_a_term_does():
     disk = open_disk(FakeDisk())
     sizes = []

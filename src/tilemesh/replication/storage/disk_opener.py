@@ -7,7 +7,7 @@ the database says which of the two is complete.
 import logging
 import math
 import sqlite3
-from collections import Counter, defaultdict
+from collections import Counter
 from collections.abc import Generator, Iterable, Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -58,8 +58,8 @@ class _RedoSummary:
     has_hidden_deletion: bool = False
     is_salvaged: bool = False
     """It ends with the readable records of a damaged database, which may hold more."""
-    deletions: dict[tuple[str, int], list[Frame]] = field(default_factory=lambda: defaultdict(list))
-    """By table and owner."""
+    truncations: list[Frame] = field(default_factory=list)
+    """The deletions of ranges, which are as rare as a log's terms."""
 
     @property
     def has_frames(self) -> bool:
@@ -77,19 +77,15 @@ class _RedoSummary:
         end = self.last_frame_end
         return end.file_id == position.file_id and end.deletion_count >= position.deletion_count
 
-    def is_deleted(self, frame: Frame, end_offset: int) -> bool:
-        """Return whether a frame before `end_offset` deletes the record of `frame`."""
-        item = frame.change.item
-        for deletion in self.deletions.get((frame.change.table, frame.change.owner), ()):
-            first_item = deletion.change.item
-            if frame.end.offset < deletion.end.offset <= end_offset and (
-                item == first_item
-                or (
-                    deletion.change.is_range and (isinstance(item, bytes) or item > int(first_item))
-                )
-            ):
-                return True
-        return False
+    def is_truncated(self, frame: Frame, end_offset: int) -> bool:
+        """Return whether a truncation before `end_offset` deletes the record of `frame`."""
+        change = frame.change
+        return any(
+            frame.end.offset < end.offset <= end_offset
+            and (truncation.table, truncation.owner) == (change.table, change.owner)
+            and (isinstance(change.item, bytes) or change.item >= int(truncation.item))
+            for _, end, _, _, truncation in self.truncations
+        )
 
 
 class DiskOpener:
@@ -151,8 +147,8 @@ class DiskOpener:
             is_transaction_whole |= frame.is_first
             if frame.is_last and is_transaction_whole:
                 summary.last_transaction_end, summary.last_hole_offset = frame.end, hole_offset
-            if frame.change.record is None:
-                summary.deletions[frame.change.table, frame.change.owner].append(frame)
+            if frame.change.is_range:
+                summary.truncations.append(frame)
             summary.last_frame_end = frame.end
             yield frame.end.offset - frame.start.offset
 
@@ -291,20 +287,26 @@ class DiskOpener:
             self._disk.quarantine_redo_file()
 
     def _repair_record(self, frame: Frame, end_offset: int, max_row_id: int) -> None:
-        """A row after `max_row_id` is from an earlier frame, which `frame` supersedes.
+        """A row after `max_row_id` is from an earlier frame, which `frame` supersedes or deletes.
 
         A lost shard record is not restored: its shard starts as a new copy.
         """
         change, database = frame.change, self._database
         table = store.DURABLE_TABLES[change.table]
-        if change.record is None or table is store.SHARDS:
+        if change.is_range or table is store.SHARDS:
             return
         row_id = table.find_intact_row_id(database, change.owner, change.item)
-        if (row_id is None or row_id > max_row_id) and not self._summary.is_deleted(
-            frame, end_offset
-        ):
+        is_restored = row_id is not None and row_id > max_row_id
+        if change.record is None and is_restored:
             table.apply_change(database, change)
-            self._counters["repaired_entries"] += row_id is None
+            self._counters["repaired_entries"] -= 1
+        elif (
+            change.record
+            and (row_id is None or is_restored)
+            and not self._summary.is_truncated(frame, end_offset)
+        ):
+            table.apply_change(database, change, row_id=max_row_id + frame.end.offset)
+            self._counters["repaired_entries"] += not is_restored
 
     def _needs_compaction(self) -> bool:
         live_bytes = sum(

@@ -73,9 +73,13 @@ class DurableTable(RecordTable[Value]):
         _log_change(database, Change(self.name, owner, first_item, None, is_range=True))
         return super().delete_from(database, owner, first_item)
 
-    def apply_change(self, database: sqlite3.Connection, change: Change) -> None:
+    def apply_change(
+        self, database: sqlite3.Connection, change: Change, row_id: int | None = None
+    ) -> None:
         if change.record is not None:
-            database.execute(self._insert, (change.owner, change.item, change.record))
+            columns = f"rowid, {self._key_columns}, record"
+            statement = f"INSERT OR REPLACE INTO {self.name} ({columns}) VALUES (?, ?, ?, ?)"
+            database.execute(statement, (row_id, change.owner, change.item, change.record))
         else:
             statement = self._delete_from if change.is_range else self._delete
             database.execute(statement, (change.owner, change.item))
