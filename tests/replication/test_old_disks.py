@@ -79,6 +79,22 @@ def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damag
     assert read_version(cluster) >= 2
 
 
+def test_three_restarted_members_elect_a_leader_although_the_longest_log_was_rebuilt(
+    cluster, client
+):
+    client.write_versions(2)
+    leader = cluster.find_leader()
+    cluster.cut_links = cluster.list_boundary_links({leader})
+    client.send_request(leader, create_submit(client.node_id, 50, base_version=2), wait_s=0.1)
+    assert cluster.get_group(leader).log.last_index > cluster.get_group(leader).log.commit_index
+    for node_id in cluster.replicas:
+        cluster.crash_replica(node_id)
+    cluster.replace_disk(leader, None, cluster.replicas[leader].disk.create_redo_image())
+    cluster.cut_links.clear()
+    cluster.start_all().run_until(cluster.is_healthy, 60)
+    assert read_version(cluster) >= 2
+
+
 def test_salvaged_log_does_not_take_its_uncommitted_end_for_committed(cluster, client):
     client.write_versions(2)
     leader = cluster.find_leader()

@@ -17,8 +17,8 @@ def is_eligible(log: AnyLog) -> bool:
     if own.node_id == TABLET_ID or configuration.get_voter(own.node_id) is None:
         return False
     voters = configuration.list_in_sync_voters()
-    # Of two members, the intact one cannot be elected over the other's longer log.
-    may_be_damaged = len(voters) == 2 and log.last_index > 0
+    # Restarted intact members cannot be elected over the longer log of a damaged one.
+    may_be_damaged = len(voters) >= 2 and log.last_index > 0
     return has_sealed_entries(log) or any(
         voter.node_id == own.node_id and (may_be_damaged or quorum.is_intact(voter, own))
         for voter in voters
