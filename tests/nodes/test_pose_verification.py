@@ -14,6 +14,7 @@ from testbed.nodes.poses import (
     list_write_times,
     measure_pose_error,
 )
+from tilemesh.nodes.point_exchange import PointOffer
 from tilemesh.protocol.mission import TABLET_ID
 
 EXPLORE = "swarm.navigation=explore"
@@ -138,14 +139,44 @@ def test_displaced_scout_that_restarts_unheard_in_unmapped_space_writes_nothing(
     assert list_unverified_scouts(swarm) == [scout]
 
 
-@pytest.mark.parametrize("sensor", [(), FULL_SENSOR])
-def test_scouts_that_restart_before_the_first_write_follow_one_that_does_not(start_swarm, sensor):
-    fault = '{kind = "crash", target = "scouts", count = 3, at_s = 1, duration_s = 9}'
-    swarm = start_swarm(*sensor, EXPLORE, "duration_s=90", f"faults=[{fault}]")
+@pytest.mark.parametrize("settings", [FULL_SENSOR, (EXPLORE, "duration_s=90")])
+def test_scouts_that_restart_before_the_first_write_map_the_building(start_swarm, settings):
+    fault = '{kind = "crash", target = "scouts", count = 4, at_s = 1, duration_s = 9}'
+    swarm = start_swarm(*settings, f"faults=[{fault}]")
     swarm.drain()
     for scout in swarm.scout_ids:
         samples = swarm.get_node(scout).get_status()["samples"]
         assert samples["applied"] > samples["shed"] == 0
+
+
+def test_planned_scouts_with_a_small_sensor_start_the_map_where_two_see_one_wall(start_swarm):
+    fault = '{kind = "crash", target = "scouts", count = 4, at_s = 1, duration_s = 9}'
+    swarm = start_swarm(f"faults=[{fault}]")
+    swarm.drain()
+    for scout in swarm.scout_ids:
+        samples = swarm.get_node(scout).get_status()["samples"]
+        assert samples["shed"] == 0
+        assert (samples["applied"] > 0) == is_verified(swarm, scout)
+
+
+@pytest.mark.parametrize("destroys_tablet", [False, True])
+def test_sound_scouts_that_restart_in_unmapped_space_write(start_swarm, destroys_tablet):
+    faults = '{kind = "crash", target = "scouts", count = 4, at_s = 1, duration_s = 24}'
+    faults += ', {kind = "destroy", target = "tablet", at_s = 20}' * destroys_tablet
+    swarm = start_swarm(*FULL_SENSOR, "duration_s=70", f"faults=[{faults}]")
+    swarm.run_for(70)
+    assert any(list_write_times(swarm, scout) for scout in swarm.scout_ids)
+
+
+@pytest.mark.parametrize(("offset_m", "yaw_rad"), [((0.5, 0, 0), 0), ((0, 0, 0), 0.1)])
+def test_two_restarted_scouts_that_disagree_write_nothing(start_swarm, offset_m, yaw_rad):
+    fault = '{kind = "crash", target = "scouts", count = 2, at_s = 1, duration_s = 9}'
+    settings = "building.floors=1", "swarm.drones=5", f"faults=[{fault}]"
+    swarm = start_swarm(*FULL_SENSOR, *settings)
+    displace_scout(swarm.world, swarm.scout_ids[0], 5, offset_m=offset_m, yaw_rad=yaw_rad)
+    swarm.run_for(40)
+    assert {e.destination for e in swarm.list_deliveries(PointOffer)} & set(swarm.scout_ids)
+    assert not swarm.read_history("submit")
 
 
 def test_paused_scout_is_unverified_until_it_matches_and_sheds_nothing(start_swarm):

@@ -42,6 +42,8 @@ class CorrectedPlatform:
         """Odometry that restarts reports the entrance too, but the entrance is mapped by then."""
         self._entrance_tile = int(locate_cells(plan.grid, np.array([plan.entrance]))[0][0])
         self._has_read_entrance = self._entrance_tile < 0
+        self.has_restarted_before_map = False
+        """After this boot, neither the tiles in sight nor the entrance were mapped."""
         self._waypoint: tuple[Vector, float] | None = None
         self._position: Vector = plan.entrance
         """The latest valid position of the odometry."""
@@ -112,21 +114,27 @@ class CorrectedPlatform:
 
     def list_match_tiles(self, now: float) -> list[int]:
         """Return the tiles that an unverified pose needs to be read."""
-        if self.localizer is None or self.localizer.is_verified:
+        if (localizer := self.localizer) is None:
             return []
-        tiles = self.localizer.list_match_tiles(now)
-        if self._may_be_late_launch and not (
-            self._has_read_entrance or self._entrance_tile in tiles
-        ):
-            tiles.insert(0, self._entrance_tile)
+        tiles = localizer.list_match_tiles(now)
+        is_entrance_due = localizer.is_only_restarted and not self._has_read_entrance
+        if is_entrance_due and localizer.is_in_unmapped_space:
+            return list(dict.fromkeys([self._entrance_tile, *tiles]))
         return tiles
 
     def record_view(self, now: float, tile: int, view: TileView) -> None:
-        if self.localizer:
-            self.localizer.record_view(now, tile, view)
-            self._has_read_entrance |= tile == self._entrance_tile
-            if self._may_be_late_launch and self._has_read_entrance:
-                self.localizer.accept_launch()
+        if (localizer := self.localizer) is None:
+            return
+        localizer.record_view(now, tile, view)
+        self._has_read_entrance |= tile == self._entrance_tile
+        if (
+            self._has_read_entrance
+            and localizer.is_only_restarted
+            and localizer.is_in_unmapped_space
+        ):
+            self.has_restarted_before_map = True
+            if self._may_be_late_launch:
+                localizer.accept_launch()
 
     def _classify_start(self) -> StartKind:
         if not self._is_launch:

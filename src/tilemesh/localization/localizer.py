@@ -17,6 +17,7 @@ from tilemesh.localization import (
     landmarks,
     planes,
     pose_filter,
+    relocalization,
     straightness,
 )
 from tilemesh.localization.gap_detector import MIN_GAP_S, GapDetector
@@ -58,6 +59,7 @@ _COARSE_PROBABILITY: Final = 0.98
 _DECLARED_DRIFT_PROBABILITY: Final = 0.3
 """Enough to correct odometry that is declared to drift."""
 _STOP_PROBABILITY: Final = 0.5
+_UP_DIRECTION: Final = 4
 _POINT_CAPACITY: Final = 1024
 _OBJECT_BYTES: Final = 38_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
@@ -261,12 +263,37 @@ class Localizer:
         if match and not match.is_moved and self._was_always_right:
             self._accept_match(match)
 
+    @property
+    def is_only_restarted(self) -> bool:
+        """Whether a restart is the only reason that the pose is unverified."""
+        return self._start == "restart" and self._query_s == -math.inf
+
+    @property
+    def is_in_unmapped_space(self) -> bool:
+        """Whether an unverified scout has read the tiles in sight, and none is mapped."""
+        is_unmapped = self._verifier is not None and not self._verifier.has_views
+        return is_unmapped and not self.list_match_tiles(-math.inf)
+
     def accept_launch(self) -> None:
-        """Take the boot for a surveyed launch, if all in sight since then is unmapped."""
-        is_continuous = self._query_s == -math.inf and not self.is_lost
-        is_unmapped = self._verifier and not self._verifier.has_views
-        if is_continuous and is_unmapped and not self.list_match_tiles(-math.inf):
-            self._end_verification()
+        """Take the restart for a late launch from the surveyed position."""
+        self._end_verification()
+
+    def list_thinned_points(self) -> Records:
+        return relocalization.thin_points(self._select_points())
+
+    def compare_peer_points(self, peer_points: Records) -> None:
+        """Verify the pose if it agrees with that of another restarted scout.
+
+        Scouts on two floors share no slab, so the nominal floor levels check the height too.
+        """
+        if not (self._verifier and self.is_only_restarted):
+            return
+        points = self._select_points()
+        floors = points[(points["direction"] == _UP_DIRECTION) & points["is_structure"]]
+        heights_m = floors["position"][:, 2]
+        heights_m[:] = self._levels_m[np.abs(heights_m[:, None] - self._levels_m).argmin(axis=1)]
+        if match := self._verifier.match_peer_points(points, np.concatenate([peer_points, floors])):
+            self._accept_match(match)
 
     def _start_verification(self, doubt_s: float, trusted_s: float) -> PoseVerifier:
         """Match only the points from `doubt_s` on, since earlier ones may have another error."""

@@ -18,10 +18,8 @@ from tilemesh.localization.scan_matching import PoseShift, Reference, locate_cel
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.protocol.geometry import TileGrid
-from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 
 _SEARCH_INTERVAL_S: Final = 1.4
-_MAX_UNMOVED_RAD: Final = math.radians(1.2)
 _MIN_TURN_RAD: Final = math.radians(2.5)
 _MAX_VIEW_BYTES: Final = 40_000
 _TILE_COUNT, _EARLIER_TILE_COUNT = 9, 4
@@ -114,14 +112,14 @@ class PoseVerifier:
             return None
         self._charge_operations(relocalization.SEARCH_OPERATIONS * (1 + len(self._views)))
         reference = Reference(self._grid, self._views, trusted_points)
-        if len(self._earlier_points) and _is_unmoved(
+        if len(self._earlier_points) and relocalization.is_unmoved(
             relocalization.search_pose(reference, self._earlier_points)
         ):
             self._earlier_points = _NO_POINTS
             self.unmatched_span_count -= 1
         if (shift := relocalization.search_pose(reference, points)) is None:
             return None
-        if _is_unmoved(shift):
+        if relocalization.is_unmoved(shift):
             return Match(shift, is_moved=False)
         # After a turn by a right angle, a translation often aligns other walls.
         is_translation = abs(shift.yaw_rad) < _MIN_TURN_RAD
@@ -133,13 +131,13 @@ class PoseVerifier:
         is_confirmed = relocalization.confirm_pose(reference, later_points, shift)
         return Match(shift, is_moved=True) if is_confirmed else None
 
+    def match_peer_points(self, points: Records, peer_points: Records) -> Match | None:
+        """A shift would not say which of the two poses is wrong, so only agreement counts."""
+        self._charge_operations(relocalization.SEARCH_OPERATIONS)
+        shift = relocalization.search_pose(Reference(self._grid, {}, peer_points), points)
+        return Match(shift, is_moved=False) if shift and relocalization.is_unmoved(shift) else None
+
     def _rank_tiles(self, points: Records) -> list[int]:
         tiles = locate_cells(self._grid, points["position"][points["direction"] < 4])[0]
         tiles, counts = np.unique(tiles[tiles >= 0], return_counts=True)
         return list(map(int, tiles[np.argsort(-counts, kind="stable")]))
-
-
-def _is_unmoved(shift: PoseShift | None) -> bool:
-    if shift is None or abs(shift.yaw_rad) > _MAX_UNMOVED_RAD:
-        return False
-    return math.hypot(*shift.translation) <= BASE_UNCERTAINTY_M

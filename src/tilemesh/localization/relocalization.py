@@ -20,6 +20,7 @@ from tilemesh.localization.scan_matching import (
     Reference,
 )
 from tilemesh.model.kernel import Bytes, Floats, Records
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 
 SEARCH_OPERATIONS: Final = 3_000_000
 """Per view."""
@@ -37,6 +38,9 @@ _MAX_VOTER_COUNT: Final = 40
 """Per direction, so that the points of a rare one all vote."""
 _MIN_SLAB_NORMAL: Final = 0.95 * NORMAL_SCALE
 """A steeper plane may be a flight of stairs, whose steps are not on it."""
+_MAX_UNMOVED_RAD: Final = math.radians(1.2)
+_MIN_TURN_SIGNAL_M: Final = 0.3
+"""A yaw times the root of its support: four standard deviations of a point's residual."""
 _MAX_SAME_POSE: Final = 0.3, math.radians(2.5)
 _MIN_SUPPORT: Final = 2.7
 _MIN_YAW_SUPPORT_M2: Final = 30.0
@@ -75,6 +79,10 @@ def search_pose(reference: Reference, points: Records) -> PoseShift | None:
         is_close = _score_fit(fit) > _MAX_RIVAL_FRACTION * _score_fit(best)
         if is_close and not is_same_pose(fit.shift, best.shift):
             return None
+    if not is_unmoved(best.shift) and is_unmoved(best.shift._replace(yaw_rad=0.0)):
+        is_turned = abs(best.shift.yaw_rad) * math.sqrt(best.yaw_support_m2) > _MIN_TURN_SIGNAL_M
+        if not is_turned:
+            return None
     if is_same_pose(best.shift, no_shift):
         return best.shift
     is_credible = best.weak_support >= _MIN_SHIFT_SUPPORT
@@ -92,6 +100,13 @@ def confirm_pose(reference: Reference, points: Records, shift: PoseShift) -> boo
     """Return whether `points` alone support `shift`."""
     fit = reference.fit_points(thin_points(points), shift, NARROW_GATES_M)
     return _is_supported(fit) and is_same_pose(fit.shift, shift)
+
+
+def is_unmoved(shift: PoseShift | None) -> bool:
+    """Return whether there is a `shift`, and it is within the accuracy of the map."""
+    if shift is None or abs(shift.yaw_rad) > _MAX_UNMOVED_RAD:
+        return False
+    return math.hypot(*shift.translation) <= BASE_UNCERTAINTY_M
 
 
 def is_same_pose(shift: PoseShift, other: PoseShift) -> bool:

@@ -17,6 +17,7 @@ from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
+from tilemesh.nodes.point_exchange import PointOffer
 from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
@@ -38,6 +39,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             *FEED_MESSAGE_TYPES,
             *REVALIDATION_MESSAGE_TYPES,
             Coverage,
+            PointOffer,
             *NAVIGATION_MESSAGE_TYPES,
             PriorityRegion,
             TaskStatus,

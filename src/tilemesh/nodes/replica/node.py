@@ -6,6 +6,7 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.appearance_permit import AppearancePermit
 from tilemesh.nodes.feed_messages import DroneState, FeedAck, PositionBatch, Subscribe
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.point_exchange import OfferTable, PointOffer
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.coverage import CoverageServer
 from tilemesh.nodes.replica.feed import Feed
@@ -38,6 +39,7 @@ class Replica(MeshNode):
             node_id, plan, self._context.platform, self._context.model, self._mesh, now
         )
         self._feed = Feed(self._context, self._service)
+        self._offers = OfferTable(self._context)
         self._coverage = CoverageServer(self._context, self._service)
         self._context.reporter.is_impaired = self._service.is_disk_failing
 
@@ -50,6 +52,8 @@ class Replica(MeshNode):
             self._context.reporter.handle_message(now, source, message)
         elif isinstance(message, AppearancePermit):
             self._feed.permit_s = now
+        elif isinstance(message, PointOffer):
+            self._offers.handle_offer(now, source, message)
         elif isinstance(message, ConflictQuery):
             answer_conflict_query(self._context, self._service, now, source, message)
         else:
@@ -102,6 +106,7 @@ class Replica(MeshNode):
             + self._service.get_memory_bytes()
             + self._feed.nbytes
             + self._coverage.nbytes
+            + self._offers.nbytes
             + self._context.nbytes
         )
 

@@ -10,6 +10,7 @@ from tilemesh.nodes.appearance_permit import AppearancePermit
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import DroneState, PositionBatch
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.point_exchange import PointExchange, PointOffer
 from tilemesh.nodes.priority_region import PriorityRegion, enclose_tiles
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
@@ -42,6 +43,7 @@ class Scout(MeshNode):
         super().__init__(node_id, plan, platform, now)
         self._evidence = Evidence(self._context)
         self._directory = ShardDirectory(self._context)
+        self._point_exchange = PointExchange(self._context, self._directory, now)
         self._forecast = GainForecast(self._context)
         self._schedule = WriteSchedule(self._context, self._forecast)
         self._remote_shard: int | None = None
@@ -115,6 +117,9 @@ class Scout(MeshNode):
             return
         if isinstance(message, AppearancePermit):
             self._schedule.permit_s = now
+        if isinstance(message, PointOffer):
+            self._point_exchange.handle_offer(message)
+            return
         if isinstance(message, Coverage):
             self._forecast.handle_coverage(now, message)
             return
@@ -150,6 +155,7 @@ class Scout(MeshNode):
             self._start_writes(now)
             if self._evidence.is_unverified:
                 self._start_reads(now, self._context.platform.list_match_tiles(now))
+                self._point_exchange.poll(now)
             else:
                 self._revalidate_tiles(now)
             self._appearance.poll(now)

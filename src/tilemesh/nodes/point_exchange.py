@@ -1,0 +1,100 @@
+"""Lets scouts that all restarted before the first write start the map.
+
+No map can verify their poses then. But restarts leave independent errors, so two scouts whose
+surface points agree are both right. They exchange them through the leader of a tile nearby.
+"""
+
+import math
+from typing import TYPE_CHECKING, Annotated, Final
+
+import msgspec
+import numpy as np
+
+from tilemesh.localization.consistency import POINT_DTYPE
+from tilemesh.model.field.layout import DIRECTION_COUNT
+from tilemesh.model.kernel import Records
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.messages import Message
+
+if TYPE_CHECKING:
+    from tilemesh.nodes.mesh_node import NodeContext
+    from tilemesh.nodes.shard_directory import ShardDirectory
+
+_UNIT_M: Final = 0.02
+_CODED_DTYPE: Final = np.dtype([("position", "<u2", 3), ("direction", "u1"), ("is_structure", "?")])
+"""A position is in `_UNIT_M` from the grid's origin."""
+_MAX_POINT_COUNT: Final = 256
+_OFFER_COUNT: Final = 4
+_OFFER_BYTES: Final = 200
+_GROUP_LAYER_COUNT: Final = 4
+"""Scouts in this many layers of tiles ask one leader, since a stairwell shows them one wall."""
+_FIRST_DELAY_S: Final = 4.0
+_INTERVAL_S: Final = 8.0
+
+
+class PointOffer(Message, frozen=True, tag=117):
+    """To a replica, a scout's recent points. From a replica, those of another scout nearby."""
+
+    points: Annotated[bytes, msgspec.Meta(max_length=_MAX_POINT_COUNT * _CODED_DTYPE.itemsize)]
+
+
+def _read_coded_points(data: bytes) -> Records:
+    return np.frombuffer(data, _CODED_DTYPE, len(data) // _CODED_DTYPE.itemsize)
+
+
+class OfferTable:
+    """A replica's latest offers. It keeps them only in memory, since scouts repeat them."""
+
+    def __init__(self, context: "NodeContext") -> None:
+        self._context = context
+        self._offers: dict[int, tuple[list[float], PointOffer]] = {}
+        """By scout, with the mean position of the points."""
+        self.nbytes = 0
+
+    def handle_offer(self, now: float, source: int, offer: PointOffer) -> None:
+        if len(points := _read_coded_points(offer.points)) == 0:
+            return
+        offers, center = self._offers, points["position"].mean(axis=0).tolist()
+        offers.pop(source, None)
+        if offers:
+            _, nearest = min(offers.values(), key=lambda entry: math.dist(entry[0], center))
+            self._context.send_message(now, source, nearest, TrafficClass.DELTA, key="points")
+        if len(offers) == _OFFER_COUNT:
+            del offers[next(iter(offers))]
+        offers[source] = center, offer
+        self.nbytes = sum(_OFFER_BYTES + len(stored.points) for _, stored in offers.values())
+
+
+class PointExchange:
+    """A scout's side, which is idle unless it has restarted before there was a map."""
+
+    def __init__(self, context: "NodeContext", directory: "ShardDirectory", now: float) -> None:
+        self._context, self._directory = context, directory
+        self._offer_s = now + _FIRST_DELAY_S
+
+    def poll(self, now: float) -> None:
+        context, localizer = self._context, self._context.platform.localizer
+        if now < self._offer_s or not (localizer and context.platform.has_restarted_before_map):
+            return
+        if not (localizer.is_only_restarted and (tiles := localizer.list_match_tiles(math.inf))):
+            return
+        points = localizer.list_thinned_points()
+        points = points[:: 1 + len(points) // _MAX_POINT_COUNT]
+        coded = np.zeros(len(points), _CODED_DTYPE)
+        units = np.rint((points["position"] - context.plan.grid.origin) / _UNIT_M)
+        coded["position"] = units.clip(0, np.iinfo(np.uint16).max)
+        coded["direction"], coded["is_structure"] = points["direction"], points["is_structure"]
+        x, y, z = context.plan.grid.get_tile_index(tiles[0])
+        tile = context.plan.grid.get_tile_id(x, y, z - z % _GROUP_LAYER_COUNT)
+        leader, offer = self._directory.get_tile_route(tile).target, PointOffer(coded.tobytes())
+        context.send_message(now, leader, offer, TrafficClass.DELTA, key="points")
+        self._offer_s = now + _INTERVAL_S * context.mesh.get_retry_factor()
+
+    def handle_offer(self, offer: PointOffer) -> None:
+        coded = _read_coded_points(offer.points)
+        coded = coded[coded["direction"] < DIRECTION_COUNT]
+        points = np.zeros(len(coded), POINT_DTYPE)
+        points["position"] = coded["position"] * _UNIT_M + self._context.plan.grid.origin
+        points["direction"], points["is_structure"] = coded["direction"], coded["is_structure"]
+        if localizer := self._context.platform.localizer:
+            localizer.compare_peer_points(points)
