@@ -9,6 +9,8 @@ import re
 import signal
 import tarfile
 import zlib
+from collections import Counter
+from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
@@ -20,6 +22,10 @@ from typer.testing import CliRunner
 from testbed.cli.commands import start_command
 from tilemesh import api
 from tilemesh.cli.main import app
+from tilemesh.replication.storage import store
+from tilemesh.replication.storage.disk_opener import DiskOpener
+from tilemesh.runtime.disk import SqliteDisk, connect_read_only
+from tilemesh.runtime.run_directory import RunDirectory
 
 
 class ReleasedRun(NamedTuple):
@@ -68,6 +74,35 @@ def test_replay_gives_the_released_digests_and_the_audit_is_clean(run_directory)
     expected = run_directory.with_name("replay.jsonl").read_text()
     assert invoke_command("replay", run_directory, "--json") == expected
     invoke_command("audit", run_directory)
+
+
+@pytest.mark.parametrize("released_run", RELEASED_RUNS[1:], ids=lambda run: run.archive_name)
+def test_upgraded_disks_replay_the_same_and_their_redo_logs_hold_every_entry(run_directory):
+    def open_disk(node_id, path):
+        with closing(SqliteDisk(path, plan.flash_bytes, use_fsync=False)) as disk:
+            for _ in DiskOpener(disk, node_id, plan, 1, Counter()).run_steps():
+                pass
+            assert store.FORMAT.read_version(disk.database) == store.FORMAT_VERSION
+            return read_logs(disk.database)
+
+    def read_logs(database):
+        return {s: list(store.read_entries(database, s)) for s in store.list_shards(database)}
+
+    directory = RunDirectory(run_directory)
+    plan = directory.read_plan()
+    paths = {n: directory.get_database_path(plan.get_node_name(n)) for n in plan.replica_ids}
+    expected = {}
+    for node_id, path in paths.items():
+        if path.exists():
+            with closing(connect_read_only(path)) as database:
+                expected[node_id] = read_logs(database)
+            assert open_disk(node_id, path) == expected[node_id]
+    assert any(any(logs.values()) for logs in expected.values())
+    replayed = invoke_command("replay", run_directory, "--json")
+    assert replayed == run_directory.with_name("replay.jsonl").read_text()
+    for node_id, logs in expected.items():
+        paths[node_id].unlink()
+        assert open_disk(node_id, paths[node_id]) == logs
 
 
 def test_api_reads_the_report_and_every_tile(run_directory, released_run):
