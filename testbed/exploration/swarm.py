@@ -79,8 +79,8 @@ class Node:
     def list_neighbours(self):
         return self.neighbours
 
-    def estimate_cost(self, destination):
-        return 1.0 if destination in self.routed_ids else math.inf
+    def has_route(self, relay):
+        return relay in self.routed_ids
 
     def count_attached_scouts(self):
         return len(self.attached_ids)

@@ -10,12 +10,14 @@ from functools import partial
 from typing import Any, Final
 
 import numpy as np
+from msgspec.structs import replace
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.hardware import FlightPhase, FlightState
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Reception, Send, TrafficClass
+from tilemesh.protocol.stations import plan_stations
 from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.scenario.schema import RadioSection
@@ -43,6 +45,23 @@ def list_building_positions(floor_count: int = 12, side_count: int = 2) -> list[
     ]
 
 
+def create_tower_plan(floor_count: int, side_count: int) -> MissionPlan:
+    """Return a plan with a square grid of replicas on each floor, one for each 32 x 32 m."""
+    return MissionPlan(
+        key=b"secret",
+        grid=TileGrid((0.0, 0.0, 0.0), (8 * side_count, 8 * side_count, floor_count)),
+        floor_levels_m=tuple(FLOOR_HEIGHT_M * floor for floor in range(floor_count)),
+        entrance=(16.0 * side_count, 4.0, 0.5),
+        replica_count=floor_count * side_count**2,
+        drone_count=floor_count * side_count**2,
+    )
+
+
+def list_station_positions(plan: MissionPlan) -> list[Vector]:
+    """Return the tablet's position, then the station of each replica."""
+    return [plan.entrance, *map(tuple, plan_stations(plan).tolist())]
+
+
 class _PathPlatform(NodePlatform):
     def __init__(
         self, seed: str, get_position: Callable[[float], Vector], launch_position: Vector | None
@@ -67,7 +86,9 @@ class MeshHost:
         self.node_id = node_id
         self.clock_offset_s = 1000 * testbed.random.random()
         seed, get_position = str(testbed.random.random()), partial(testbed.get_position, node_id)
-        self.platform = _PathPlatform(seed, get_position, plan.entrance if node_id else None)
+        self.platform = _PathPlatform(
+            seed, get_position, None if node_id in plan.tablet_ids else plan.entrance
+        )
         self.mesh = Mesh(node_id, plan, self.platform, self.read_clock(testbed.now))
         self.port = RadioPort(plan, testbed.radio, seed)
         self.timer_at = testbed.now
@@ -87,6 +108,7 @@ class MeshTestbed:
     """The tablet and the replicas stand at `positions`, unless they are in `flying_ids`.
 
     Those and the scouts follow `path`. `radio` holds the keys of a scenario's `[radio]`.
+    Without a `plan`, the stations say nothing of `positions`.
     """
 
     def __init__(
@@ -96,14 +118,13 @@ class MeshTestbed:
         path: Path = lambda node_id, t: (35.0, 5.0, 0.0),
         *,
         flying_ids: Iterable[int] = (),
+        plan: MissionPlan | None = None,
         seed: int = 1,
         **radio: Any,
     ) -> None:
         self.radio = RadioSection(**radio)
-        self.plan = MissionPlan(
-            key=b"secret",
-            grid=TileGrid((0.0, 0.0, 0.0), (1, 1, 1)),
-            floor_levels_m=(0.0,),
+        self.plan = replace(
+            plan or replace(create_tower_plan(1, 1), grid=TileGrid((0.0, 0.0, 0.0), (1, 1, 1))),
             entrance=positions[0],
             replica_count=len(positions) - 1,
             drone_count=len(positions) - 1 + scout_count,

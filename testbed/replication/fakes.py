@@ -181,6 +181,9 @@ class FakeMesh:
         age_s = self._cluster.now - self.routed_s.get(node_id, -math.inf)
         return 1.0 if age_s < ROUTE_LIFETIME_S else math.inf
 
+    def has_route(self, node_id):
+        return self.estimate_cost(node_id) < math.inf
+
     def is_landed(self):
         return self._cluster.nodes[self._node_id].is_landed
 

@@ -1,6 +1,7 @@
 """One hop: retransmission, fragmentation, queueing and lifetimes."""
 
 import random
+from functools import partial
 
 import pytest
 
@@ -10,6 +11,7 @@ from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
 from tilemesh.network.scheduler import CLASS_WEIGHTS
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.world.radio.transceiver.state import BURST_FRAMES
 
 HOST_INTERVAL_S = 0.02
 
@@ -128,6 +130,34 @@ def test_a_full_class_does_not_refuse_or_delay_control_messages():
         testbed.run_for(HOST_INTERVAL_S)
         assert list_payloads(testbed, 0) == [b"vote"]
     assert prompt_count > 40
+
+
+@pytest.mark.parametrize("phase_count", range(5))
+def test_a_control_message_waits_only_for_the_burst_that_is_on_the_air(phase_count):
+    """Whenever it is sent, it overtakes the 12 frames that wait in the transceiver."""
+    for seed in range(1, 11):
+        testbed, bulk_counts = create_pair(loss=0, seed=seed), []
+        while testbed.send(1, 0, bytes(8000), TrafficClass.CATCH_UP):
+            pass
+        testbed.run_for(0.1 + phase_count * HOST_INTERVAL_S)
+        assert testbed.send(1, 0, b"vote", TrafficClass.CONTROL)
+        testbed.run_for(HOST_INTERVAL_S)  # The transceiver gets it now.
+        count_frames = partial(testbed.sum_counter, "received_frames")
+        first_count = count_frames()
+        testbed.on_delivery = lambda *_, counts=bulk_counts, count=count_frames: counts.append(
+            count()
+        )
+        testbed.run_for(4 * HOST_INTERVAL_S)
+        assert list_payloads(testbed, 0) == [b"vote"]
+        assert bulk_counts[0] - first_count - 1 <= BURST_FRAMES + 1
+
+
+def test_a_control_message_crosses_an_idle_link_within_50_ms():
+    for seed in range(1, 101):
+        testbed = create_pair(loss=0, seed=seed)
+        assert testbed.send(1, 0, b"vote", TrafficClass.CONTROL)
+        testbed.run_for(0.05)
+        assert list_payloads(testbed, 0) == [b"vote"]
 
 
 def test_a_starved_message_expires():

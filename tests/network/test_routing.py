@@ -133,7 +133,8 @@ def test_a_late_offer_does_not_restore_the_route_to_a_dead_relay():
     testbed.run_for(5)
     mesh = testbed.get_mesh(1)
     entry = mesh._neighbours.entries[2]
-    offer = beacons.encode_routes([(3, entry.sequences[3], entry.costs[3])])
+    columns = mesh._neighbours.destinations.columns
+    offer = beacons.encode_routes([(3, entry.sequences[columns[3]], entry.costs[columns[3]])])
     assert mesh.estimate_cost(3) == 2
     testbed.run_for(45)
     body = beacons.encode_beacon(0, beacons.Beacon(entry.position, [], offer))
@@ -142,9 +143,9 @@ def test_a_late_offer_does_not_restore_the_route_to_a_dead_relay():
     timestamp = sender.mesh._advertiser.replay_filter.create_timestamp(
         sender.read_clock(testbed.now)
     )
-    frame = beacons.sign_broadcast(key, 2, flags, entry.sequences[2], timestamp, body)
+    frame = beacons.sign_broadcast(key, 2, flags, entry.sequences[columns[2]], timestamp, body)
     testbed.inject_frame(1, frame)
-    assert entry.costs[3] < beacons.UNREACHABLE
+    assert entry.costs[columns[3]] < beacons.UNREACHABLE
     testbed.call_mesh(1, Mesh._update_routes)
     assert mesh.estimate_cost(3) == math.inf
 

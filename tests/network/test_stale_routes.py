@@ -17,19 +17,7 @@ def get_position(node_id, t):
     return min(30.0 * node_id, node_id * max(0.0, t - LAUNCH_S)), 0.0, 0.0
 
 
-@pytest.mark.parametrize(
-    "lossy_links",
-    [
-        pytest.param((), id="every_table"),
-        pytest.param(
-            ((2, 1), (4, 3)),
-            id="lost_tables",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="only long beacons renew routes"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("lossy_links", [(), ((2, 1), (4, 3))], ids=["every_table", "lost_tables"])
 def test_tablet_reaches_a_distant_relay_whose_messages_arrive(lossy_links):
     """Each of `lossy_links`, as (sender, recipient), loses the long beacons from the launch on."""
     positions, last_id = list_chain_positions(NODE_COUNT), NODE_COUNT - 1

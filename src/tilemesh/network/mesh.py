@@ -25,7 +25,7 @@ from tilemesh.network.routing.router import Router
 from tilemesh.network.scheduler import Scheduler
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Send, SendOutcome, SendReport, TrafficClass
 
 _FIXED_BYTES: Final = 14_000
@@ -33,7 +33,6 @@ _ROUTER_MAINTENANCE_INTERVAL_S: Final = 0.5
 _SCOUT_MAINTENANCE_INTERVAL_S: Final = 1.0
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
-_UNREACHABLE_HOLD_S: Final = 2.0
 _MAX_INHERITED_AGE_S: Final = 5.0
 """A replacement keeps its predecessor's age, and so its position in the queue, up to this."""
 
@@ -52,7 +51,7 @@ class Relay(NamedTuple):
 
 
 class Neighbour(NamedTuple):
-    """A relay or the tablet that is heard directly, and whose link is not down."""
+    """A relay or a tablet that is heard directly, and whose link is not down."""
 
     node_id: int
     position: Vector
@@ -63,8 +62,13 @@ class Neighbour(NamedTuple):
     """Of this link, in good hops."""
     heard_s: float
     tablet_cost: float
+    """From it to its nearest tablet."""
     is_search_blocked: bool
     """It should search for contact, but cannot fly."""
+
+
+def _convert_to_hops(cost: int) -> float:
+    return cost / HOP_COST if cost < UNREACHABLE else math.inf
 
 
 class Mesh:
@@ -86,16 +90,15 @@ class Mesh:
         platform.tune_radio(self._context.get_channel(node_id))
         self._buffer = self._context.buffer
         self._neighbours = neighbours = NeighbourTable(plan, self._table)
-        self._vector = DistanceVector(node_id, neighbours, now)
+        self._vector = DistanceVector(neighbours, now)
         self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
         self._router = Router(plan, self._table, neighbours, self._vector, now)
-        self._attachment = Attachment(self._table, neighbours, self._send_notice)
+        self._attachment = Attachment(self._table, neighbours, self._send_keep_alive)
         self._buffer.memory_bytes += _FIXED_BYTES
         self._table_bytes = 0
         self._waiting_packets: list[Packet] = []
         """Without a route, until the next maintenance."""
         self._maintenance_at = now
-        self._unreachable_until: dict[int, float] = {}
 
     def send(
         self,
@@ -187,7 +190,7 @@ class Mesh:
         try:
             self._context.charge_authentication(frame)
             sender, is_hello = frames.decode_prefix(frame)
-            if sender == self._node_id or sender > self._plan.drone_count:
+            if sender == self._node_id or sender >= self._context.node_count:
                 raise MalformedFrameError(f"node {sender} cannot be a neighbour")
             if frames.is_broadcast(frame):
                 if age_s > _PAUSE_TIMEOUT_S:
@@ -205,15 +208,18 @@ class Mesh:
         deliveries, received_classes = [], 0
         for packet in packets or ():
             received_classes |= 1 << packet.traffic_class
-            self._unreachable_until.pop(packet.source, None)
+            self._router.record_arrival(now, packet)
             if packet.destination != self._node_id:
                 self._relay_packet(now, packet)
                 continue
             self._record_gateway(now, packet)
             if packet.kind is PacketKind.DATA:
                 deliveries.append(Delivery(packet.source, packet.payload))
-            else:
-                self._handle_notice(now, packet)
+                continue
+            try:
+                self._handle_notice(now, packet, distance_m)
+            except MalformedFrameError:
+                self._context.counters["malformed_frames"] += 1
         self._reroute_packets(now)
         if received_classes and (link := self._table.links.get(sender)):
             link.apply_backpressure(now, received_classes)
@@ -277,12 +283,19 @@ class Mesh:
         """Route to `scout`, which need not have sent this node anything, through `gateway`."""
         self._router.record_gateway(now, scout, gateway)
 
-    def get_uplink(self) -> Neighbour | None:
-        """Return the first hop toward the tablet, or None without a path."""
-        neighbours = [item for item in self.list_neighbours() if item.tablet_cost < math.inf]
-        if self.estimate_cost(TABLET_ID) in (0, math.inf):
+    def get_uplink(self, tablet_id: int | None = None) -> Neighbour | None:
+        """Return the first hop toward `tablet_id`, or else the nearest tablet; None without one."""
+        if tablet_id is None:
+            tablet_id = min(self._plan.tablet_ids, key=self.estimate_cost)
+        if self.estimate_cost(tablet_id) in (0, math.inf):
             return None
-        return min(neighbours, key=lambda item: item.cost + item.tablet_cost, default=None)
+        costs = {
+            item: item.cost + self.estimate_cost_from(item.node_id, tablet_id)
+            for item in self.list_neighbours()
+        }
+        return min(
+            (item for item in costs if costs[item] < math.inf), key=costs.__getitem__, default=None
+        )
 
     def list_neighbours(self) -> list[Neighbour]:
         return [
@@ -293,17 +306,17 @@ class Mesh:
                 entry.distance_m,
                 entry.link_cost / HOP_COST,
                 entry.heard_at,
-                self.estimate_cost_from(entry.node_id, TABLET_ID),
+                _convert_to_hops(self._neighbours.get_tablet_offer(entry)),
                 entry.is_search_blocked,
             )
             for entry in self._neighbours.list_usable()
         ]
 
     def get_relay(self, node_id: int) -> Relay | None:
-        """Return what is known of another relay. A scout knows only its neighbours."""
+        """Return what is known of another relay in the scope. A scout knows only its neighbours."""
         records = self._advertiser.directory.records
         known = self._neighbours.entries.get(node_id) or records.get(node_id)
-        if known is None or node_id in (TABLET_ID, self._node_id):
+        if known is None or node_id in self._context.tablet_ids:
             return None
         position = decode_position(known.position, self._plan.entrance)
         return Relay(node_id, position, known.is_landed, self.estimate_cost(node_id))
@@ -315,8 +328,9 @@ class Mesh:
     def estimate_cost_from(self, neighbour: int, destination: int) -> float:
         """Return the cost to `destination` that `neighbour` advertises; infinite if unknown."""
         entry = self._neighbours.entries.get(neighbour)
-        cost = entry.costs[destination] if entry and destination < len(entry.costs) else UNREACHABLE
-        return cost / HOP_COST if cost < UNREACHABLE else math.inf
+        return (
+            _convert_to_hops(self._neighbours.get_offer(entry, destination)) if entry else math.inf
+        )
 
     def estimate_relay_delay_s(self) -> float:
         """Return the air time of the requests, bases and deltas that wait here to be relayed."""
@@ -327,8 +341,15 @@ class Mesh:
         return self._buffer.find_packet(destination, key) is not None
 
     def estimate_cost(self, destination: int) -> float:
-        """Return the cost of the route to `destination` in good hops; infinite without one."""
+        """Return the cost of the route to `destination` in good hops; infinite without one.
+
+        For a replica that may be beyond the scope, it is a guess from the distance to its station.
+        """
         return self._router.estimate_cost(destination)
+
+    def has_route(self, relay: int) -> bool:
+        """Return whether beacons or recent packets show a path from this relay to `relay`."""
+        return self._router.has_route(relay)
 
     def get_load(self) -> float:
         """Return the recent busy share of this radio, or of the channels that it sends on."""
@@ -353,6 +374,7 @@ class Mesh:
             "class_bytes": self._scheduler.get_class_bytes(),
             "load": round(self.get_load(), 3),
             "memory_bytes": self.get_memory_bytes(),
+            "table_bytes": self._table_bytes,
             "neighbour_count": len(self._neighbours.entries),
             "queues": self._buffer.get_queue_status(),
             "drops": dict(self._buffer.drops),
@@ -363,21 +385,12 @@ class Mesh:
             raise ValueError(f"payload has {len(payload)} bytes; the limit is {MAX_MESSAGE_BYTES}")
         if not 0 <= priority <= MAX_PRIORITY:
             raise ValueError(f"priority is {priority}; expected 0 to {MAX_PRIORITY}")
-        if not 0 <= destination <= self._plan.drone_count or destination == self._node_id:
+        if not 0 <= destination < self._context.node_count or destination == self._node_id:
             raise ValueError(f"node {self._node_id} cannot send to destination {destination}")
 
-    def _is_connected(self, node_id: int) -> bool:
-        link = self._table.links.get(node_id)
-        return link is not None and link.is_established
-
     def _admit_packet(self, now: float, packet: Packet) -> bool:
-        destination, is_local = packet.destination, packet.upstream == NO_NODE
-        is_unreachable = now < self._unreachable_until.get(destination, now)
-        if is_unreachable and is_local and not self._is_connected(destination):
-            self._buffer.drops["no_route"] += 1
-            return False
         if not self._buffer.can_admit(packet):
-            self._buffer.drops["queue_full" if is_local else "relay_full"] += 1
+            self._buffer.drops["queue_full" if packet.upstream == NO_NODE else "relay_full"] += 1
             return False
         self._buffer.add_packet(now, packet)
         return True
@@ -405,7 +418,10 @@ class Mesh:
         if packet.is_expired(now):
             self._buffer.remove_packet(packet, "expired")
             return False
-        if packet.kind is PacketKind.KEEP_ALIVE and packet.destination == self.get_gateway():
+        is_for_gateway = (
+            packet.kind is PacketKind.KEEP_ALIVE and packet.destination == self.get_gateway()
+        )
+        if is_for_gateway or (packet.kind is PacketKind.BEACON and packet.upstream == NO_NODE):
             link: Link | None = self._table.get_link(packet.destination)
         else:
             link = self._router.choose_link(now, packet)
@@ -420,13 +436,6 @@ class Mesh:
             self._waiting_packets.append(packet)
             return True
         self._buffer.remove_packet(packet, "no_route")
-        if packet.source == self._node_id and packet.upstream != NO_NODE:  # It was sent back.
-            self._unreachable_until[packet.destination] = now + _UNREACHABLE_HOLD_S
-        is_reportable = packet.kind is PacketKind.DATA and packet.source != self._node_id
-        if is_reportable and packet.destination <= self._plan.replica_count:
-            self._record_gateway(now, packet)
-            payload = packet.destination.to_bytes(2)
-            self._send_notice(now, packet.source, PacketKind.UNREACHABLE, payload)
         return False
 
     def _reroute_packets(self, now: float) -> None:
@@ -439,30 +448,40 @@ class Mesh:
                 and packet.upstream == NO_NODE
                 and packet.next_hop == packet.destination
             )
-            if is_direct or (packet.kind is PacketKind.BACKPRESSURE and packet.next_hop != NO_NODE):
+            is_link_local = packet.kind in (PacketKind.BACKPRESSURE, PacketKind.BEACON)
+            if is_direct or (is_link_local and packet.next_hop != NO_NODE):
                 self._buffer.remove_packet(packet)
             else:
                 self._route_packet(now, packet)
 
     def _record_gateway(self, now: float, packet: Packet) -> None:
-        if packet.source > self._plan.replica_count:
+        if packet.source in self._context.scout_ids:
             self._router.record_gateway(now, packet.source, packet.source_gateway)
 
+    def _send_keep_alive(self, now: float, destination: int) -> None:
+        self._send_notice(now, destination, PacketKind.KEEP_ALIVE, b"")
+
     def _send_notice(self, now: float, destination: int, kind: PacketKind, payload: bytes) -> None:
-        key = kind, payload if kind is PacketKind.UNREACHABLE else None
+        key = kind, bool(payload)
         if not self.is_queued(destination, key):
-            packet = Packet(self._node_id, destination, TrafficClass.CONTROL, payload, now, key=key)
-            packet.kind = kind
+            packet = Packet(
+                self._node_id, destination, TrafficClass.CONTROL, payload, now, 0, kind, key=key
+            )
             if self._admit_packet(now, packet):
                 self._context.unrouted_packets.append(packet)
 
-    def _handle_notice(self, now: float, packet: Packet) -> None:
-        if packet.kind is PacketKind.UNREACHABLE and len(packet.payload) == 2:
-            self._unreachable_until[int.from_bytes(packet.payload)] = now + _UNREACHABLE_HOLD_S
-        elif packet.kind is PacketKind.BACKPRESSURE and len(packet.payload) == 1:
+    def _handle_notice(self, now: float, packet: Packet, distance_m: float) -> None:
+        if packet.kind is PacketKind.BACKPRESSURE and len(packet.payload) == 1:
             self._table.get_link(packet.upstream).block_classes(now, packet.payload[0])
+        elif packet.kind is PacketKind.BEACON and not packet.payload:
+            if self._advertiser.is_relay:
+                self._send_notice(
+                    now, packet.source, packet.kind, self._advertiser.encode_unicast_beacon(now)
+                )
+        elif packet.kind is PacketKind.BEACON and packet.source == packet.upstream:
+            self._advertiser.handle_unicast_beacon(now, packet.source, packet.payload, distance_m)
         elif packet.payload or packet.kind is not PacketKind.KEEP_ALIVE:
-            self._context.counters["malformed_frames"] += 1
+            raise MalformedFrameError(f"{packet.kind.name} has {len(packet.payload)} bytes")
 
     def _update_routes(self, now: float) -> None:
         if self._vector.update_routes(now) and self._advertiser.is_relay:
@@ -484,13 +503,16 @@ class Mesh:
         self._neighbours.run_maintenance(now)
         if is_router:
             self._update_routes(now)
+            for neighbour in self._advertiser.pop_overdue_neighbours(now):
+                self._context.counters["fetched_beacons"] += 1
+                self._send_notice(now, neighbour, PacketKind.BEACON, b"")
         elif now >= self._advertiser.start_at:
             self._attachment.run_maintenance(now)
         self._context.unrouted_packets += self._waiting_packets
         self._waiting_packets.clear()
         self._reroute_packets(now)
-        self._unreachable_until = {n: t for n, t in self._unreachable_until.items() if t > now}
-        tables = self._router, self._neighbours, self._vector, self._advertiser.directory
-        self._table_bytes = sum(table.get_memory_bytes() for table in tables)
-        self._table_bytes += self._advertiser.replay_filter.get_memory_bytes()
-        self._table_bytes += self._advertiser.announcements.get_memory_bytes()
+        self._router.reverse_paths.remove_expired(now)
+        neighbours, advertiser = self._neighbours, self._advertiser
+        tables = self._router, self._vector, neighbours, neighbours.destinations
+        beacon_tables = advertiser.directory, advertiser.replay_filter, advertiser.announcements
+        self._table_bytes = sum(table.get_memory_bytes() for table in (*tables, *beacon_tables))

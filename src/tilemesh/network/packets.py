@@ -1,11 +1,12 @@
 """Packets: a message with the envelope that takes it across the mesh.
 
-    packet  = flags [source [gateway]] [destination [gateway] age bound] [detours] payload
+    packet  = flags [source [gateway] cost] [destination [gateway] age bound] [detours] payload
     flags   = has_source, unused, 2-bit kind, has_detours, has_destination, 2-bit priority
     detours = count, then that many node ids
 
 The source and the destination are omitted where they are the ends of the link. The high bit of a
 scout's id says that its gateway follows; otherwise the gateway is the nearer end of the link.
+The cost is that of the path so far, from the source or its gateway.
 The age is the time spent so far, so no field depends on synchronized clocks.
 """
 
@@ -13,17 +14,19 @@ import struct
 from collections.abc import Hashable
 from dataclasses import dataclass
 from enum import IntEnum
-from typing import Final
+from typing import TYPE_CHECKING, Final
 
 from tilemesh.network.discovery.beacons import UNREACHABLE
 from tilemesh.network.link.frames import MalformedFrameError
-from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import TrafficClass
+
+if TYPE_CHECKING:
+    from tilemesh.network.link.link_context import LinkContext
 
 MAX_MESSAGE_BYTES: Final = 16_384
 MAX_PRIORITY: Final = 3
 MAX_DETOUR_COUNT: Final = 6
-MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 12 + 2 * MAX_DETOUR_COUNT
+MAX_PACKET_BYTES: Final = MAX_MESSAGE_BYTES + 13 + 2 * MAX_DETOUR_COUNT
 CLASS_COUNT: Final = len(TrafficClass)
 PRIORITY_CLASSES: Final = 1 << TrafficClass.CONTROL | 1 << TrafficClass.REPLICATION
 IDLE_CLASSES: Final = 1 << TrafficClass.APPEARANCE
@@ -43,10 +46,10 @@ class PacketKind(IntEnum):
     DATA = 0
     KEEP_ALIVE = 1
     """From a scout, and empty. It keeps a link open, or tells a relay of the scout's gateway."""
-    UNREACHABLE = 2
-    """Tells a source that a relay found no path to the node named in the payload."""
-    BACKPRESSURE = 3
+    BACKPRESSURE = 2
     """The mask of the classes in which the neighbour must start no packet for relaying."""
+    BEACON = 3
+    """Between neighbours that lose each other's beacons: empty as a query, or else a beacon."""
 
 
 _KINDS: Final = tuple(PacketKind)
@@ -65,6 +68,8 @@ class Packet:
     source_gateway: int = NO_NODE
     """If the source is a scout, the first relay after it."""
     destination_gateway: int = NO_NODE
+    source_cost: int = 0
+    """Of the reverse path to the source or its gateway: on arrival, from `upstream` on."""
     bound: int = UNREACHABLE
     """The cost to the destination that the last hop expected of this node."""
     next_bound: int = 0
@@ -91,6 +96,7 @@ def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> by
     if packet.source != sender:
         flags |= _HAS_SOURCE
         header += _encode_address(packet.source, packet.source_gateway, sender)
+        header += bytes((packet.source_cost,))
     if packet.destination != recipient:
         flags |= _HAS_DESTINATION
         header += _encode_address(packet.destination, packet.destination_gateway, recipient)
@@ -103,16 +109,17 @@ def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> by
 
 
 def decode_packet(
-    data: bytes, traffic_class: int, now: float, sender: int, recipient: int, plan: MissionPlan
+    data: bytes, traffic_class: int, now: float, sender: int, context: "LinkContext"
 ) -> Packet:
-    """Parse a reassembled packet that `recipient` received from its neighbour `sender`."""
+    """Parse a reassembled packet that this node received from its neighbour `sender`."""
+    recipient = context.node_id
     try:
         kind = _KINDS[data[0] >> _KIND_SHIFT & 3]
         packet = Packet(sender, recipient, traffic_class, b"", now, data[0] & 3, kind)
-        if sender > plan.replica_count:
+        if sender in context.scout_ids:
             packet.source_gateway = recipient
         is_routed = data[0] & (_HAS_SOURCE | _HAS_DESTINATION)
-        offset = _decode_route(packet, data, plan) if is_routed else 1
+        offset = _decode_route(packet, data, context) if is_routed else 1
     except (IndexError, struct.error) as error:
         raise MalformedFrameError(f"packet envelope is invalid: {error}") from error
     if not 0 <= len(data) - offset <= MAX_MESSAGE_BYTES:
@@ -129,26 +136,27 @@ def _encode_address(node_id: int, gateway: int, implied_gateway: int) -> bytes:
 
 
 def _decode_address(
-    data: bytes, offset: int, gateway: int, plan: MissionPlan
+    data: bytes, offset: int, gateway: int, context: "LinkContext"
 ) -> tuple[int, int, int]:
     """Return a node id, its gateway, which defaults to `gateway`, and the next offset."""
     node_id = data[offset] << 8 | data[offset + 1]
     if node_id & _HAS_GATEWAY:
         offset += 2
         node_id, gateway = node_id - _HAS_GATEWAY, data[offset] << 8 | data[offset + 1]
-    if max(node_id, gateway) > plan.drone_count:
+    if max(node_id, gateway) >= context.node_count:
         raise MalformedFrameError(f"node {max(node_id, gateway)} does not exist")
-    return node_id, gateway if node_id > plan.replica_count else NO_NODE, offset + 2
+    return node_id, gateway if node_id in context.scout_ids else NO_NODE, offset + 2
 
 
-def _decode_route(packet: Packet, data: bytes, plan: MissionPlan) -> int:
+def _decode_route(packet: Packet, data: bytes, context: "LinkContext") -> int:
     """Set the routing fields of `packet`, which names the link's ends. Return the next offset."""
     flags, offset = data[0], 1
     if flags & _HAS_SOURCE:
-        address = _decode_address(data, offset, packet.source, plan)
+        address = _decode_address(data, offset, packet.source, context)
         packet.source, packet.source_gateway, offset = address
+        packet.source_cost, offset = data[offset], offset + 1
     if flags & _HAS_DESTINATION:
-        address = _decode_address(data, offset, packet.destination, plan)
+        address = _decode_address(data, offset, packet.destination, context)
         packet.destination, packet.destination_gateway, offset = address
         packet.created_at -= data[offset] * _AGE_UNIT_S
         packet.bound = data[offset + 1]

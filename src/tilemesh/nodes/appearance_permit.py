@@ -4,7 +4,6 @@ Only the tablet sees all of the map, and a write on one floor loads the relays o
 tablet sends a permit to every relay, which broadcasts it. It is advisory, and expires.
 """
 
-import math
 from typing import Final
 
 import numpy as np
@@ -12,7 +11,7 @@ import numpy as np
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.wire import encode_message
 
 PERMIT_LIFETIME_S: Final = 20.0
@@ -41,7 +40,7 @@ class PermitIssuer:
     """Follows the mapped area of each floor on the tablet."""
 
     def __init__(self, plan: MissionPlan, mesh: Mesh, now: float) -> None:
-        self._mesh = mesh
+        self._mesh, self._replica_ids = mesh, plan.replica_ids
         heights_m = plan.grid.compute_tile_centers()[:, 2].tolist()
         floors = np.searchsorted(plan.floor_levels_m[1:], heights_m)
         self._tile_floors = np.unique(floors, return_inverse=True)[1]
@@ -67,6 +66,7 @@ class PermitIssuer:
         if now > self._changed_s + _SMALL_FLOOR_QUIET_S * has_small_floor:
             broadcast_permit(self._mesh, now)
             payload = encode_message(AppearancePermit())
-            for relay in self._mesh.list_relays():
-                if relay.cost < math.inf and relay.node_id != TABLET_ID:
-                    self._mesh.send(now, relay.node_id, payload, TrafficClass.FEED, key="permit")
+            relay_ids = {relay.node_id for relay in self._mesh.list_relays()}
+            for node_id in sorted(relay_ids.union(self._replica_ids)):
+                if self._mesh.may_reach(node_id):
+                    self._mesh.send(now, node_id, payload, TrafficClass.FEED, key="permit")

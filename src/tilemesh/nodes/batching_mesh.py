@@ -60,7 +60,8 @@ class BatchingMesh(Mesh):
     ) -> bool:
         """Batch a scout's messages that have a `key`. If the mesh refuses a batch, it is lost."""
         self._charge_operations(_OPERATIONS_PER_BYTE * len(payload))
-        if key is None or max(self._node_id, destination) <= self._plan.replica_count:
+        scout_ids = self._plan.scout_ids
+        if key is None or not (self._node_id in scout_ids or destination in scout_ids):
             data = self._codec.encode_batch([payload])
             return super().send(now, destination, data, traffic_class, key=key, priority=priority)
         flow = _Flow(destination, traffic_class, priority)

@@ -11,7 +11,8 @@ from typing import Final
 
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.messages import Redirect
-from tilemesh.replication.sharding.placement import estimate_distance, rank_leaders
+from tilemesh.protocol.stations import estimate_distance
+from tilemesh.replication.sharding.placement import rank_leaders
 
 _SEARCH_COUNT: Final = 2
 """Other replicas tried after each round of the members."""
@@ -103,13 +104,13 @@ class ShardDirectory:
 
     def handle_redirect(self, source: int, redirect: Redirect) -> None:
         route = self._routes.get(redirect.shard)
-        if route is None or not 0 < source <= self._plan.replica_count:
+        if route is None or source not in self._plan.replica_ids:
             return
         if source == redirect.leader:
             if source == route.target or redirect.sequence >= route.sequence:
                 route.candidates = list(dict.fromkeys((source, *route.candidates)))
                 route.sequence = max(route.sequence, redirect.sequence)
-                if all(0 < n <= self._plan.replica_count for n in redirect.members):
+                if all(n in self._plan.replica_ids for n in redirect.members):
                     route.members = redirect.members
                 self.record_answer(redirect.shard)
             return
@@ -120,9 +121,9 @@ class ShardDirectory:
         elif redirect.leader == route.leader:
             route.retry_count = _LEADER_RETRY_COUNT
         hints = [] if redirect.leader is None else [redirect.leader]
-        is_valid = all(0 < n <= self._plan.replica_count for n in (*hints, *redirect.members))
-        is_news = redirect.sequence > route.sequence or redirect.members != route.members
-        if is_valid and is_news and redirect.sequence >= max(1, route.sequence):
+        is_valid = all(n in self._plan.replica_ids for n in (*hints, *redirect.members))
+        is_newer = redirect.sequence > route.sequence or redirect.members != route.members
+        if is_valid and is_newer and redirect.sequence >= max(1, route.sequence):
             route.sequence, route.members = redirect.sequence, redirect.members
             route.candidates = [source, *(n for n in route.members if n != source)]
         elif not is_valid or redirect.sequence < route.sequence:
@@ -135,10 +136,10 @@ class ShardDirectory:
 
     def list_search_order(self, shard: int) -> list[int]:
         """Return all replicas, those first that are likely to know the shard's members."""
-        placement, replica_count = self._placement, self._plan.replica_count
+        placement, replica_ids = self._placement, self._plan.replica_ids
         nearest = rank_leaders(self._plan, placement.centers[shard], self._mesh.list_relays())
-        first = placement.members[shard][0] - 1
-        others = (1 + (first + offset) % replica_count for offset in range(replica_count))
+        first = replica_ids.index(placement.members[shard][0])
+        others = *replica_ids[first:], *replica_ids[:first]
         return list(dict.fromkeys((*(relay.node_id for relay in nearest), *others)))
 
     def _list_local_replicas(self, shard: int) -> list[int]:

@@ -1,8 +1,10 @@
 """Where each replica is expected to land: a function of the box, the floors and the entrance.
 
-Exploration sends the replicas there first, and replication chooses the first members by it.
+Exploration sends the replicas there first, replication chooses the first members by it, and the
+mesh forwards toward it.
 """
 
+import functools
 import math
 from typing import Final
 
@@ -19,12 +21,14 @@ _CLIMB_FACTOR: Final = 2.9
 _DETOUR_FACTOR: Final = 1.1
 _STATION_SPREAD: Final = 0.8
 """Stations are drawn toward the middle, since links matter more than the box's corners."""
+FLOOR_DISTANCE: Final = 0.4
+"""What a slab takes from the range of a radio, in ranges."""
 
 
 def plan_stations(plan: MissionPlan) -> Doubles:
     """Spread the replicas evenly over each floor; too few serve the floors at the entrance.
 
-    Row 0 is replica 1. Drones launch in the order of their ids, so the farthest station is first.
+    Rows follow `plan.replica_ids`, which is the order of launch, so the farthest station is first.
     """
     grid = plan.grid
     points = np.array([grid.get_tile_center(tile) for tile in range(math.prod(grid.shape[:2]))])
@@ -32,10 +36,20 @@ def plan_stations(plan: MissionPlan) -> Doubles:
     levels_m = sorted(plan.floor_levels_m, key=lambda z: abs(z + 1 - plan.entrance[2]))
     stations = []
     for index, level_m in enumerate(levels_m):
-        count = len(range(index, plan.replica_count, len(levels_m)))
+        count = len(range(index, len(plan.replica_ids), len(levels_m)))
         for center in partition_points(points, np.ones(len(points)), count):
             stations.append((*(middle + _STATION_SPREAD * (center - middle))[:2], level_m + 1))
     return sort_farthest_first(plan, np.array(stations).reshape(-1, 3))
+
+
+@functools.lru_cache(maxsize=4)
+def plan_compact_stations(plan: MissionPlan) -> NDArray[np.float32]:
+    return plan_stations(plan).astype(np.float32)
+
+
+def get_station(plan: MissionPlan, replica_id: int) -> Vector:
+    x, y, z = plan_compact_stations(plan)[plan.replica_ids.index(replica_id)].tolist()
+    return x, y, z
 
 
 def sort_farthest_first(plan: MissionPlan, points: Doubles) -> Doubles:
@@ -45,6 +59,12 @@ def sort_farthest_first(plan: MissionPlan, points: Doubles) -> Doubles:
 def estimate_flight_s(plan: MissionPlan, start: Vector, ends: Doubles | Vector) -> Doubles:
     offsets = np.subtract(ends, start) * (1, 1, _CLIMB_FACTOR)
     return np.asarray(np.linalg.norm(offsets, axis=-1) * _DETOUR_FACTOR / plan.navigation.speed_m_s)
+
+
+def estimate_distance(plan: MissionPlan, first: Vector, second: Vector) -> float:
+    """Return a distance in nominal radio ranges. It ranks positions, and says nothing of links."""
+    floor_count = abs(plan.get_floor(first[2]) - plan.get_floor(second[2]))
+    return math.dist(first, second) / plan.radio.range_m + FLOOR_DISTANCE * floor_count
 
 
 def partition_points(points: Doubles, weights: Doubles, count: int) -> list[Doubles]:

@@ -1,9 +1,10 @@
 """Sends and receives one node's beacons and broadcast messages.
 
-A beacon is sent on every channel. It carries the position, the route to the tablet, and the routes
-that were just gained or lost. The other routes and the relays' positions are several times longer,
-so each beacon adds them on only some channels, in turn. Sizes are bounded and the interval grows
-with the neighbour count, so control traffic per node does not grow with the swarm.
+A beacon is sent on every channel. It carries the position, the routes to the tablets, and the
+routes that were just gained or lost. The rest of the scope, the relays' positions and the route
+requests are several times longer, so each beacon adds them on only some channels, in turn. Sizes
+are bounded and the interval grows with the neighbour count, so control traffic per node does not
+grow with the swarm.
 """
 
 import math
@@ -15,13 +16,14 @@ from tilemesh.network.discovery.beacons import Beacon, PositionRecord
 from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourTable
 from tilemesh.network.discovery.replay_filter import ReplayFilter
+from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.protocol.hardware import FlightPhase, Platform
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import EVERY_NODE, Send
 
-_MAX_ROUTE_BYTES: Final = 112
+_MAX_ROUTE_BYTES: Final = 160
 _IDLE_RECORD_COUNT: Final = 3
 _REPEAT_COUNT: Final = 3
 """A change is in this many consecutive beacons."""
@@ -33,9 +35,14 @@ _EARLY_SHARE: Final = 0.25
 _EARLY_BURST_COUNT: Final = 6
 _EARLY_RATE: Final = 0.15
 """Early beacons per regular one, in the long run."""
-_STABLE_TABLE_RARITY: Final = 0.7
-_CHANGING_TABLE_RARITY: Final = 0.2
+_STABLE_TABLE_PERIOD_FACTOR: Final = 0.7
+_CHANGING_TABLE_PERIOD_FACTOR: Final = 0.2
 """Old costs misdirect the packets for distant relays that fly."""
+_LOST_TABLE_COUNT: Final = 3
+"""After this many periods without a neighbour's table, it is fetched over the link.
+
+The count grows with the period, since among many neighbours each table matters less.
+"""
 _JITTER: Final = 0.25
 _ENTRANCE_RADIUS_M: Final = 1.0
 _MAX_WAITING_COUNT: Final = 2
@@ -65,7 +72,7 @@ class Advertiser:
         self._neighbours, self._vector = neighbours, vector
         self.update_position()
         self._counter = platform.random.getrandbits(8)
-        self._message_count = self._farewell_count = self._requested_channels = 0
+        self._message_count = self._withdrawal_beacon_count = self._requested_channels = 0
         self._request_count = _REPEAT_COUNT
         self._priority_count = 0
         self._early_credit = float(_EARLY_BURST_COUNT)
@@ -76,13 +83,13 @@ class Advertiser:
         is_crowded = (
             math.dist(self._position, plan.entrance) < _ENTRANCE_RADIUS_M and not self.is_landed
         )
-        interval_s = neighbours.compute_beacon_interval(is_crowded * plan.replica_count)
+        interval_s = neighbours.compute_beacon_interval(is_crowded * len(plan.replica_ids))
         self.start_at = now + platform.random.random() * interval_s * (is_crowded or _EARLY_SHARE)
         self.deadline = self.start_at if context.is_router(context.node_id) else math.inf
 
     def set_relaying(self, now: float, is_relay: bool) -> None:
         self.is_relay = is_relay
-        self._request_count, self._farewell_count = _REPEAT_COUNT, 2 * _REPEAT_COUNT
+        self._request_count, self._withdrawal_beacon_count = _REPEAT_COUNT, 2 * _REPEAT_COUNT
         self._send_beacon(now)
         self.announce_change()
 
@@ -96,13 +103,13 @@ class Advertiser:
         if not (is_landed and self.is_landed):
             self._position, self.is_landed = self._platform.get_position(), is_landed
         context = self._context
-        self._neighbours.record_position(self._position)
+        self._neighbours.position = self._position
         self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
 
     def poll(self, now: float) -> None:
         if len(self._context.broadcasts) > _MAX_WAITING_COUNT:
             self.deadline = now + self._neighbours.compute_beacon_interval()
-        elif self._context.is_router(self._context.node_id) or self._farewell_count > 0:
+        elif self._context.is_router(self._context.node_id) or self._withdrawal_beacon_count > 0:
             self._send_beacon(now)
         else:
             self.deadline = math.inf
@@ -139,21 +146,63 @@ class Advertiser:
             self.announce_change()
         if is_message:
             return None if flags & beacons.IS_TIMESTAMP else body
+        self._handle_beacon(now, sender, flags, counter, body, distance_m)
+        return None
+
+    def pop_overdue_neighbours(self, now: float) -> list[int]:
+        """Return the relays to ask for a beacon over the link, since their tables do not arrive."""
+        neighbours = self._neighbours
+        interval_s = neighbours.compute_beacon_interval() * self._context.load_meter.retry_factor
+        period = self._compute_table_period(_STABLE_TABLE_PERIOD_FACTOR)
+        overdue_at = now - _LOST_TABLE_COUNT * period**2 * interval_s
+        overdue = [e for e in neighbours.list_usable() if e.is_relay and e.table_at < overdue_at]
+        if overdue and self.is_landed and not self._vector.lacks_routes():
+            overdue = [entry for entry in overdue if not entry.is_landed]  # Those would expire.
+        for entry in overdue:
+            entry.table_at = now
+        return [entry.node_id for entry in overdue]
+
+    def encode_unicast_beacon(self, now: float) -> bytes:
+        position = beacons.encode_position(self._position, self._plan.entrance)
+        beacon = Beacon(position, [], b"", self.announcements.pop_announcement())
+        body = beacons.encode_beacon(now, self._add_tables(beacon, 0))
+        return bytes((self._get_flags(), self._counter & 0xFF)) + body
+
+    def handle_unicast_beacon(
+        self, now: float, sender: int, data: bytes, distance_m: float
+    ) -> None:
+        if len(data) < 2 or not self._context.is_router(sender):
+            raise MalformedFrameError(
+                f"node {sender} cannot have sent a beacon of {len(data)} bytes"
+            )
+        self._handle_beacon(now, sender, data[0], data[1], data[2:], distance_m)
+
+    def _handle_beacon(
+        self, now: float, sender: int, flags: int, counter: int, body: bytes, distance_m: float
+    ) -> None:
+        context = self._context
         beacon = beacons.decode_beacon(now, body)
+        destinations = self._neighbours.destinations
+        for request in beacon.requests if context.is_router(context.node_id) else ():
+            destinations.requests.add_request(now, request)
         self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
         if beacon.announcement and self.announcements.add_announcement(beacon.announcement):
             self.announce_change()
         if context.is_router(context.node_id):
             own = PositionRecord(sender, now, bool(flags & beacons.IS_LANDED), beacon.position)
             for record in own, *beacon.records:
-                if (
-                    0 < record.node_id <= self._plan.drone_count
-                    and record.node_id != context.node_id
-                ):
+                if destinations.columns.get(record.node_id, -1) >= destinations.tablet_count:
                     self.directory.add_record(record)
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
-        return None
+
+    def _get_flags(self) -> int:
+        flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
+        return flags | self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
+
+    def _compute_table_period(self, factor: float) -> int:
+        """Return the beacons per table on one channel. Stable: 1 up to 2 neighbours, 3 at 12."""
+        return max(1, math.ceil(math.sqrt(factor * len(self._neighbours.entries)) - 0.2))
 
     def _send_timestamp(self, now: float, recipient: int) -> None:
         """A scout sends no beacons, and would stay ahead of relays that have all restarted."""
@@ -180,21 +229,20 @@ class Advertiser:
     def _send_beacon(self, now: float) -> None:
         context = self._context
         self._counter += 1
-        flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
-        flags |= self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
-        flags |= (self._request_count > 0) * beacons.REQUESTS_ROUTES
+        flags = self._get_flags() | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
         has_announcement = is_due or self.announcements.has_changes
         position = beacons.encode_position(self._position, self._plan.entrance)
         announcement = self.announcements.pop_announcement() if has_announcement else None
         beacon = Beacon(position, [], b"", announcement)
         if self.is_relay:
-            count = self._measure_space(beacon) // (2 * beacons.ROUTE_BYTES) - 1
-            routes = self._vector.pop_changes(max(0, min(_MAX_CHANGE_COUNT, count)))
+            max_count = len(self._plan.tablet_ids) + _MAX_CHANGE_COUNT
+            routes = self._vector.pop_changes(max_count, self._measure_space(beacon))
             beacon = beacon._replace(routes=routes)
-        # A channel gets stable tables with one beacon in this many: 1 up to 2 neighbours, 3 at 12.
-        rarity = _CHANGING_TABLE_RARITY if self._vector.is_changing() else _STABLE_TABLE_RARITY
-        period = max(1, math.ceil(math.sqrt(rarity * len(self._neighbours.entries)) - 0.2))
+        is_changing = self._vector.is_changing()
+        period = self._compute_table_period(
+            _CHANGING_TABLE_PERIOD_FACTOR if is_changing else _STABLE_TABLE_PERIOD_FACTOR
+        )
         turn = range(self._counter % period, context.channel_count, period)
         channels = sum(1 << channel for channel in turn) | self._requested_channels
         channels &= sum({1 << context.get_channel(n) for n in self._neighbours.entries})
@@ -206,7 +254,7 @@ class Advertiser:
         body, self._requested_channels = beacons.encode_beacon(now, beacon), 0
         self._queue_frame(now, flags, self._counter, body, self._all_channels & ~channels)
         self._request_count -= 1
-        self._farewell_count -= 1
+        self._withdrawal_beacon_count -= 1
         self._priority_count -= 1
         self._early_credit = min(_EARLY_BURST_COUNT, self._early_credit + _EARLY_RATE)
         share = self._platform.random.uniform(1 - _JITTER, 1 + _JITTER)
@@ -226,6 +274,10 @@ class Advertiser:
 
     def _add_tables(self, beacon: Beacon, channel_share: float) -> Beacon:
         space = self._measure_space(beacon)
+        request_count = min(beacons.MAX_REQUEST_COUNT, space // 4 // beacons.REQUEST_BYTES)
+        requests = self._neighbours.destinations.requests.pop_requests(request_count)
+        space -= len(requests) * beacons.REQUEST_BYTES
+        self.directory.retain_records(self._neighbours.destinations.columns)
         record_count = min(
             max(_IDLE_RECORD_COUNT, len(self.directory.changes)),
             max(space > beacons.RECORD_BYTES + 1, space // 2 // beacons.RECORD_BYTES),
@@ -233,8 +285,10 @@ class Advertiser:
         )
         records = self.directory.pop_records(record_count, channel_share)
         space = min(_MAX_ROUTE_BYTES, space - len(records) * beacons.RECORD_BYTES)
-        routes = self._vector.pop_routes(space)
-        return beacon._replace(records=records, routes=routes if self.is_relay else b"")
+        routes, coverage = self._vector.pop_routes(space)
+        return beacon._replace(
+            records=records, routes=routes * self.is_relay, requests=requests, coverage=coverage
+        )
 
     def _queue_frame(
         self, now: float, flags: int, counter: int, body: bytes, channel_mask: int

@@ -2,8 +2,9 @@
 
     broadcast = hello prefix, flags, counter, timestamp, (payload | beacon), tag
     timestamp = 32 bits of the sender's logical clock; see `replay_filter`
-    beacon    = position, counts, [announcement], record*, route word*
-    counts    = has_announcement bit, 3 unused bits, 4-bit record count
+    beacon    = position, counts, [announcement], request*, record*, route word*
+    counts    = has_announcement bit, 2-bit route coverage, 2-bit request count, 3-bit record count
+    request   = node id, age in seconds
     announcement = 4-bit tablet index, 4-bit length, 16-bit version, payload
     position  = three signed 16-bit offsets from the entrance
     record    = node id, is_landed bit and 7-bit age, position
@@ -14,7 +15,8 @@ A route word with a step of 0 instead holds the id that a following step of 1 le
 
 import math
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from enum import IntEnum
 from typing import Final, NamedTuple
 
 from tilemesh.network.link import frames
@@ -31,7 +33,9 @@ POSITION_BYTES: Final = 6
 RECORD_BYTES: Final = 3 + POSITION_BYTES
 ROUTE_BYTES: Final = 2
 MAX_ROUTE_STEP: Final = 3
-MAX_RECORD_COUNT: Final = 15
+MAX_RECORD_COUNT: Final = 7
+MAX_REQUEST_COUNT: Final = 3
+REQUEST_BYTES: Final = 3
 MAX_ANNOUNCEMENT_BYTES: Final = 15
 ANNOUNCEMENT_OVERHEAD_BYTES: Final = 3
 ANNOUNCEMENT_VERSION_MASK: Final = 0xFFFF
@@ -51,7 +55,10 @@ _POSITION: Final = struct.Struct(">3h")
 _POSITION_UNIT_M: Final = 0.125
 _RECORD: Final = struct.Struct(f">HB{POSITION_BYTES}s")
 _ANNOUNCEMENT: Final = struct.Struct(">BH")
+_REQUEST: Final = struct.Struct(">HB")
 _HAS_ANNOUNCEMENT: Final = 0x80
+_COVERAGE_SHIFT: Final = 5
+_REQUEST_COUNT_SHIFT: Final = 3
 _AGE_UNIT_S: Final = 2.0
 _SALT: Final = bytes((frames.FORMAT_VERSION,))
 
@@ -71,11 +78,32 @@ class Announcement(NamedTuple):
     payload: bytes
 
 
+class RouteRequest(NamedTuple):
+    """Asks every relay to keep a route to `destination`, however far it is."""
+
+    destination: int
+    requested_at: float
+    """On this node's clock; never too late."""
+
+
+class RouteCoverage(IntEnum):
+    """What a beacon's routes say of the destinations that they omit."""
+
+    CHANGES = 0
+    """Nothing."""
+    PART = 1
+    """Those in the sender's scope follow in later beacons."""
+    ALL = 2
+    """The sender has no route to them."""
+
+
 class Beacon(NamedTuple):
     position: bytes
     records: list[PositionRecord]
     routes: bytes
     announcement: Announcement | None = None
+    requests: Sequence[RouteRequest] = ()
+    coverage: RouteCoverage = RouteCoverage.CHANGES
 
 
 def encode_position(position: Vector, entrance: Vector) -> bytes:
@@ -111,10 +139,13 @@ def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, i
 
 def encode_beacon(now: float, beacon: Beacon) -> bytes:
     counts = _HAS_ANNOUNCEMENT * bool(beacon.announcement) | len(beacon.records)
+    counts |= beacon.coverage << _COVERAGE_SHIFT | len(beacon.requests) << _REQUEST_COUNT_SHIFT
     parts = [beacon.position, bytes((counts,))]
     if beacon.announcement:
         tablet_index, version, payload = beacon.announcement
         parts += _ANNOUNCEMENT.pack(tablet_index << 4 | len(payload), version), payload
+    for node_id, requested_at in beacon.requests:
+        parts.append(_REQUEST.pack(node_id, min(0xFF, math.floor(now - requested_at) + 1)))
     for node_id, observed_at, is_landed, position in beacon.records:
         age = math.ceil(min(0x7F, (now - observed_at) / _AGE_UNIT_S))
         parts.append(_RECORD.pack(node_id, is_landed << 7 | age, position))
@@ -130,14 +161,20 @@ def decode_beacon(now: float, body: bytes) -> Beacon:
         payload_start = start + _ANNOUNCEMENT.size
         start = payload_start + (packed & 0xF)
         announcement = Announcement(packed >> 4, version, body[payload_start:start])
-    end = start + RECORD_BYTES * (counts & MAX_RECORD_COUNT)
+    middle = start + REQUEST_BYTES * (counts >> _REQUEST_COUNT_SHIFT & MAX_REQUEST_COUNT)
+    end = middle + RECORD_BYTES * (counts & MAX_RECORD_COUNT)
+    coverage = RouteCoverage(min(counts >> _COVERAGE_SHIFT & 3, RouteCoverage.ALL))
     if end > len(body) or (len(body) - end) % ROUTE_BYTES:
         raise MalformedFrameError(f"beacon length {len(body)} is invalid")
     records = [
         PositionRecord(node_id, _decode_age(now, packed & 0x7F), packed > 0x7F, position)
-        for node_id, packed, position in _RECORD.iter_unpack(body[start:end])
+        for node_id, packed, position in _RECORD.iter_unpack(body[middle:end])
     ]
-    return Beacon(body[:POSITION_BYTES], records, body[end:], announcement)
+    requests = [
+        RouteRequest(node_id, now - age_s)
+        for node_id, age_s in _REQUEST.iter_unpack(body[start:middle])
+    ]
+    return Beacon(body[:POSITION_BYTES], records, body[end:], announcement, requests, coverage)
 
 
 def _decode_age(now: float, age: int) -> float:

@@ -1,9 +1,10 @@
-"""The last known position of every relay, spread by gossip in beacons.
+"""The last known position of each relay in the scope, spread by gossip in beacons.
 
 Records carry an age, and the younger one wins, so a restart needs no sequence number.
 """
 
 import itertools
+from collections.abc import Container
 from typing import Final
 
 from tilemesh.network.discovery.beacons import PositionRecord
@@ -29,6 +30,11 @@ class RelayDirectory:
             self.records[record.node_id] = record
             if _get_landing(record) != _get_landing(previous):
                 self.changes[record.node_id] = _REPEAT_COUNT
+
+    def retain_records(self, node_ids: Container[int]) -> None:
+        for node_id in [node_id for node_id in self.records if node_id not in node_ids]:
+            del self.records[node_id]
+            self.changes.pop(node_id, None)
 
     def pop_records(self, count: int, channel_share: float) -> list[PositionRecord]:
         """Return `count` records for a share of the channels: changes, then the others."""

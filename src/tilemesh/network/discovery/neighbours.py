@@ -5,11 +5,16 @@ A silent neighbour is probed if both ends have landed, so congestion alone never
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Final
 
+import numpy as np
+from numpy.typing import NDArray
+
 from tilemesh.network.discovery import beacons
-from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, Beacon
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, Beacon, RouteCoverage
+from tilemesh.network.discovery.destinations import DestinationTable
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
@@ -20,7 +25,10 @@ _MIN_BEACON_INTERVAL_S: Final = 2.0
 _BEACON_BUDGET_BYTES: Final = 1_700
 """Each neighbour adds the air time of this many bytes to the beacon interval."""
 _MEMORY_LIMIT_BYTES: Final = 150_000
-_ENTRY_BYTES: Final = 550
+_ENTRY_BYTES: Final = 620
+_OFFER_BYTES: Final = 3
+_MAX_OMISSION_COUNT: Final = 16
+"""An offer ends once this many partial tables have omitted it. Lost beacons never end it."""
 _PROBE_INTERVAL_COUNT: Final = 3.3
 _BUSY_INTERVAL_COUNT: Final = 2.6
 """Added under contention, in which a radio misses more beacons."""
@@ -50,30 +58,48 @@ class NeighbourEntry:
     heard_at: float
     distance_m: float
     costs: bytearray
-    """By destination: the cost that it advertises."""
+    """By column of the `DestinationTable`: the cost that it advertises."""
     sequences: bytearray
+    omission_counts: bytearray
     position: bytes = b""
     is_relay: bool = False
     is_landed: bool = False
     is_search_blocked: bool = False
     link_cost: int = HOP_COST
     beacon_at: float = 0.0
+    table_at: float = 0.0
+    """When its routing table last arrived, or was asked for."""
     own_position: Vector | None = None
     """Where this node was at `heard_at`."""
+
+
+def stack_rows(rows: list[bytearray]) -> NDArray[np.uint8]:
+    return np.frombuffer(b"".join(rows), np.uint8).reshape(len(rows), len(rows[0]))
 
 
 class NeighbourTable:
     def __init__(self, plan: MissionPlan, table: LinkTable) -> None:
         self.entries: dict[int, NeighbourEntry] = {}
-        self.destination_count = plan.replica_count + 1
-        """The length of each entry's vectors. It grows once a scout relays."""
+        self.destinations = DestinationTable(table.context.node_id, plan)
         self.is_landed = False
-        self._weakest_m, self._position = 0.0, plan.entrance
+        self.position = plan.entrance
+        self._weakest_m = 0.0
         self._plan = plan
         self._table = table
 
     def get_memory_bytes(self) -> int:
-        return len(self.entries) * (_ENTRY_BYTES + 2 * self.destination_count)
+        return len(self.entries) * (_ENTRY_BYTES + _OFFER_BYTES * len(self.destinations.node_ids))
+
+    def get_offer(self, entry: NeighbourEntry, destination: int) -> int:
+        """Return the cost from the neighbour of `entry` to `destination`."""
+        if entry.node_id == destination:
+            return 0
+        column = self.destinations.columns.get(destination)
+        return UNREACHABLE if column is None else entry.costs[column]
+
+    def get_tablet_offer(self, entry: NeighbourEntry) -> int:
+        """Return the cost from the neighbour of `entry` to its nearest tablet."""
+        return min(self.get_offer(entry, tablet_id) for tablet_id in self._plan.tablet_ids)
 
     def compute_beacon_interval(self, min_neighbour_count: int = 0) -> float:
         """Return the interval that keeps beacons to a fixed share of a listener's air time."""
@@ -93,39 +119,35 @@ class NeighbourTable:
             if node_id not in links or not links[node_id].is_down
         ]
 
-    def record_position(self, position: Vector) -> None:
-        self._position = position
-
     def record_signal(self, now: float, sender: int, distance_m: float) -> None:
         if entry := self.entries.get(sender):
             gain = _SIGNAL_GAIN
             if not (self.is_landed and entry.is_landed):
                 gain = min(1.0, gain + (now - entry.heard_at) / _SIGNAL_MEMORY_S)
             entry.distance_m += gain * (distance_m - entry.distance_m)
-            entry.heard_at, entry.own_position = now, self._position
+            entry.heard_at, entry.own_position = now, self.position
             self._weakest_m = max(self._weakest_m, entry.distance_m)
 
     def record_beacon(
         self, now: float, sender: int, flags: int, counter: int, beacon: Beacon, distance_m: float
     ) -> None:
         is_relay = bool(flags & beacons.IS_RELAY)
-        if sender > self._plan.replica_count and not is_relay:
+        if sender in self._table.context.scout_ids and not is_relay:
             self._remove_entry(sender)
             return
         self.record_signal(now, sender, distance_m)
         entry = self.entries.get(sender) or self._add_entry(now, sender, distance_m)
         if entry.is_relay and not is_relay:
-            entry.costs = bytearray((UNREACHABLE,)) * self.destination_count
+            entry.costs = bytearray((UNREACHABLE,)) * len(entry.costs)
         entry.position, entry.is_relay, entry.beacon_at = beacon.position, is_relay, now
         entry.is_landed = bool(flags & beacons.IS_LANDED)
         entry.is_search_blocked = bool(flags & beacons.IS_SEARCH_BLOCKED)
-        costs, sequences = entry.costs, entry.sequences
-        for destination, sequence, cost in beacons.decode_routes(beacon.routes * is_relay):
-            if destination >= self.destination_count:
-                self._add_destination(destination)
-            sequences[destination], costs[destination] = sequence, cost
-        sequences[sender], costs[sender] = counter & beacons.SEQUENCE_MASK, 0
         self._update_cost(now, entry)
+        routes = (
+            *beacons.decode_routes(beacon.routes * is_relay),
+            (sender, counter & beacons.SEQUENCE_MASK, 0),
+        )
+        self._record_offers(now, entry, routes, beacon.coverage)
         if link := self._table.links.get(sender):
             link.handle_beacon(now)
 
@@ -143,7 +165,7 @@ class NeighbourTable:
             share = self._update_cost(now, entry)
             missed_count = (now - entry.heard_at) / interval_s
             if (
-                node_id > self._plan.replica_count
+                node_id in self._table.context.scout_ids
                 and now - entry.beacon_at > 2 * _EXPIRY_INTERVAL_COUNT * interval_s
             ):
                 self._remove_entry(node_id)  # A scout that no longer relays still answers probes.
@@ -155,14 +177,64 @@ class NeighbourTable:
                 self._table.get_link(node_id).request_answer(now)
             elif missed_count > _EXPIRY_INTERVAL_COUNT or share == _MAX_SHARE:
                 self._remove_entry(node_id)
+        self._evict_destinations(now)
+
+    def _record_offers(
+        self,
+        now: float,
+        entry: NeighbourEntry,
+        routes: Iterable[tuple[int, int, int]],
+        coverage: RouteCoverage,
+    ) -> None:
+        columns, offered_columns = self.destinations.columns, set()
+        for destination, sequence, cost in routes:
+            column = columns.get(destination)
+            if column is None:
+                column = self._admit_destination(destination, cost + entry.link_cost)
+            if column is not None:
+                entry.sequences[column], entry.costs[column] = sequence, cost
+                entry.omission_counts[column] = 0
+                offered_columns.add(column)
+        if coverage is RouteCoverage.CHANGES:
+            return
+        entry.table_at = now
+        for column in range(self.destinations.permanent_count, len(entry.costs)):
+            if entry.costs[column] < UNREACHABLE and column not in offered_columns:
+                entry.omission_counts[column] += 1
+                is_overdue = entry.omission_counts[column] >= _MAX_OMISSION_COUNT
+                if is_overdue or coverage is RouteCoverage.ALL:
+                    entry.costs[column] = UNREACHABLE
+
+    def _admit_destination(self, node_id: int, cost: int) -> int | None:
+        if node_id >= self._table.context.node_count:
+            raise MalformedFrameError(f"destination {node_id} does not exist")
+        column = self.destinations.admit_destination(node_id, cost)
+        for entry in self.entries.values() if column is not None else ():
+            if len(entry.costs) == column:
+                entry.costs.append(UNREACHABLE)
+                entry.sequences.append(0)
+                entry.omission_counts.append(0)
+        return column
+
+    def _evict_destinations(self, now: float) -> None:
+        destinations = self.destinations
+        costs = [UNREACHABLE] * len(destinations.node_ids)
+        if len(costs) > destinations.permanent_count and (entries := self.list_usable()):
+            link_costs = np.array([entry.link_cost for entry in entries], np.int16)
+            offers = stack_rows([entry.costs for entry in entries]) + link_costs[:, None]
+            costs = offers.min(axis=0).tolist()
+        for column in destinations.evict_destinations(now, costs):
+            for entry in self.entries.values():
+                entry.costs[column] = UNREACHABLE
 
     def _add_entry(self, now: float, node_id: int, distance_m: float) -> NeighbourEntry:
-        self._add_destination(node_id)
         while self.get_memory_bytes() > _MEMORY_LIMIT_BYTES:
             self._remove_entry(max(self.entries.values(), key=lambda e: e.link_cost).node_id)
-        costs = bytearray((UNREACHABLE,)) * self.destination_count
-        entry = NeighbourEntry(node_id, now, distance_m, costs, bytearray(len(costs)))
-        entry.own_position = self._position
+        costs = bytearray((UNREACHABLE,)) * len(self.destinations.node_ids)
+        entry = NeighbourEntry(
+            node_id, now, distance_m, costs, bytearray(len(costs)), bytearray(len(costs))
+        )
+        entry.own_position, entry.table_at = self.position, now
         self.entries[node_id] = entry
         self._table.set_relaying(node_id, True)
         return entry
@@ -173,16 +245,6 @@ class NeighbourTable:
         if (link := self._table.links.get(node_id)) and link.is_down and not link.is_established:
             self._table.remove_link(link)
 
-    def _add_destination(self, node_id: int) -> None:
-        if node_id > self._plan.drone_count:
-            raise MalformedFrameError(f"destination {node_id} does not exist")
-        added_count = node_id + 1 - self.destination_count
-        if added_count > 0:
-            self.destination_count += added_count
-            for entry in self.entries.values():
-                entry.costs += bytes((UNREACHABLE,)) * added_count
-                entry.sequences += bytes(added_count)
-
     def _update_cost(self, now: float, entry: NeighbourEntry) -> float:
         """Set `entry.link_cost`, and return its signal as a share of `reach_m`."""
         radio, link = self._plan.radio, self._table.links.get(entry.node_id)
@@ -190,7 +252,7 @@ class NeighbourTable:
         drift_m = (
             is_moving * _DRIFT_SPEEDS * self._plan.navigation.speed_m_s * (now - entry.heard_at)
         )
-        drift_m = max(drift_m, math.dist(self._position, entry.own_position or self._position))
+        drift_m = max(drift_m, math.dist(self.position, entry.own_position or self.position))
         share = min(_MAX_SHARE, max(0.0, entry.distance_m + drift_m) / self.reach_m)
         hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START) ** 2
         if radio.shared_channel:

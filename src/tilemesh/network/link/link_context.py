@@ -1,6 +1,7 @@
 """The state that all links of one node share."""
 
 from collections import Counter, deque
+from collections.abc import Container
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Final
 
@@ -8,6 +9,7 @@ from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.load import LoadMeter
 from tilemesh.network.packets import Packet
 from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Send
 
 if TYPE_CHECKING:
@@ -23,7 +25,7 @@ class LinkContext:
     key: bytes
     frame_bytes: int
     bytes_per_s: float
-    replica_count: int
+    plan: MissionPlan
     channel_count: int
     platform: Platform
     buffer: PacketBuffer
@@ -36,6 +38,15 @@ class LinkContext:
     broadcasts: deque[Send] = field(default_factory=deque)
     relaying_scouts: set[int] = field(default_factory=set)
     """Of this node and its neighbours."""
+    tablet_ids: Container[int] = field(init=False)
+    scout_ids: Container[int] = field(init=False)
+    node_count: int = field(init=False)
+
+    def __post_init__(self) -> None:
+        """Every frame consults the roster."""
+        plan = self.plan
+        self.tablet_ids, self.scout_ids = plan.tablet_ids, plan.scout_ids
+        self.node_count = len(plan.tablet_ids) + len(plan.replica_ids) + len(plan.scout_ids)
 
     @property
     def frame_time_s(self) -> float:
@@ -48,9 +59,11 @@ class LinkContext:
         )
 
     def is_router(self, node_id: int) -> bool:
-        """Return whether `node_id` sends beacons: the tablet, a replica or a relaying scout."""
-        return node_id <= self.replica_count or node_id in self.relaying_scouts
+        """Return whether `node_id` sends beacons: a tablet, a replica or a relaying scout."""
+        return node_id not in self.scout_ids or node_id in self.relaying_scouts
 
     def get_channel(self, node_id: int) -> int:
-        """Return the channel on which `node_id` listens. The tablet has one to itself."""
-        return 1 + node_id % (self.channel_count - 1) if node_id and self.channel_count > 1 else 0
+        """Return the channel on which `node_id` listens. The tablets have their own."""
+        if self.channel_count == 1 or node_id in self.tablet_ids:
+            return 0
+        return 1 + node_id % (self.channel_count - 1)

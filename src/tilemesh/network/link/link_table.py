@@ -42,13 +42,12 @@ class LinkTable:
             key=hashlib.blake2s(plan.key, person=b"tilemesh").digest(),
             frame_bytes=frame_bytes,
             bytes_per_s=plan.radio.bytes_per_s,
-            replica_count=plan.replica_count,
+            plan=plan,
             channel_count=min(plan.radio.channels, HOME_CHANNEL_COUNT),
             platform=platform,
             buffer=PacketBuffer(role),
             load_meter=LoadMeter(now, plan.radio),
         )
-        self._plan = plan
         self._sessions: dict[int, Session] = {}
         self._link_limit = LINK_LIMITS[role]
         self._challenged_at = self._admitted_at = -math.inf
@@ -92,7 +91,7 @@ class LinkTable:
     def set_relaying(self, node_id: int, is_relay: bool) -> None:
         """Give this node or a neighbour, if it is a scout, the limits and shares of a relay."""
         context = self.context
-        if node_id <= context.replica_count:
+        if node_id not in context.scout_ids:
             return
         (context.relaying_scouts.add if is_relay else context.relaying_scouts.discard)(node_id)
         if node_id == context.node_id:
@@ -119,7 +118,7 @@ class LinkTable:
             self._reject_frame(now, sender)
             return None
         return [
-            decode_packet(data, traffic_class, started_at, sender, self.context.node_id, self._plan)
+            decode_packet(data, traffic_class, started_at, sender, self.context)
             for traffic_class, data, started_at in completed
         ]
 

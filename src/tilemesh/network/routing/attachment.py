@@ -7,8 +7,7 @@ from typing import Final
 from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link_table import LinkTable
-from tilemesh.network.packets import NO_NODE, PacketKind
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.network.packets import NO_NODE
 
 KEEP_ALIVE_INTERVAL_S: Final = 6.0
 """A link that carries other traffic this often needs no keep-alive."""
@@ -21,19 +20,17 @@ _UNOPENED_PENALTY: Final = 0.3
 _CUT_OFF_PENALTY: Final = 1.5
 _DOWN_PENALTY: Final = 20.0
 
-SendNotice = Callable[[float, int, PacketKind, bytes], None]
-
 
 class Attachment:
     def __init__(
         self,
         table: LinkTable,
         neighbours: NeighbourTable,
-        send_notice: SendNotice,
+        send_keep_alive: Callable[[float, int], None],
     ) -> None:
         self.gateway = NO_NODE
         self._table, self._neighbours = table, neighbours
-        self._send_notice, self._kept_alive_s = send_notice, -math.inf
+        self._send_keep_alive, self._kept_alive_s = send_keep_alive, -math.inf
         self._requests: dict[int, float] = {}
         """By relay that replies will come through, when this node last sent it a message."""
 
@@ -57,7 +54,7 @@ class Attachment:
         gap_s = KEEP_ALIVE_INTERVAL_S * (1 - 1 / self._table.context.load_meter.retry_factor)
         if now >= max(link.last_sent_at + KEEP_ALIVE_INTERVAL_S, self._kept_alive_s + gap_s):
             self._kept_alive_s = now
-            self._send_notice(now, self.gateway, PacketKind.KEEP_ALIVE, b"")
+            self._send_keep_alive(now, self.gateway)
 
     def _has_working_gateway(self) -> bool:
         link = self._table.links.get(self.gateway)
@@ -72,7 +69,7 @@ class Attachment:
                 del self._requests[relay]
             elif relay not in usable_ids:
                 del self._requests[relay]
-                self._send_notice(now, relay, PacketKind.KEEP_ALIVE, b"")
+                self._send_keep_alive(now, relay)
 
     def _rank_gateway(self, now: float, entry: NeighbourEntry) -> float:
         link, meter = self._table.links.get(entry.node_id), self._table.context.load_meter
@@ -82,6 +79,6 @@ class Attachment:
             + _HANDOVER_PENALTY * meter.retry_factor * (entry.node_id != self.gateway)
             + _UNOPENED_PENALTY * (link is None or not link.is_established)
             + _DOWN_PENALTY * (link is not None and link.is_down)
-            + _CUT_OFF_PENALTY * (entry.costs[TABLET_ID] == UNREACHABLE)
+            + _CUT_OFF_PENALTY * (self._neighbours.get_tablet_offer(entry) == UNREACHABLE)
             + (max(0.0, link.get_silence_s(now) - 1) if link else 0.0)
         )

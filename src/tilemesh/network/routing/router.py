@@ -1,4 +1,10 @@
-"""Chooses each packet's next hop from the costs that neighbours advertise.
+"""Chooses each packet's next hop from the first of these that has one:
+
+1. the costs that neighbours advertise, for a target in the scope;
+2. the reverse path of the target's latest packet;
+3. the neighbours that are nearer to the target's station.
+
+At a dead end, a relay requests a route. All relays then have the target in their scope for a while.
 
 A packet carries the cost that its last hop expected of this one. A hop that cannot lower that
 bound makes a detour: it adds itself to a list of nodes to which the packet never returns. The list
@@ -11,13 +17,20 @@ latest message.
 import math
 from typing import Final
 
-from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, RouteRequest
+from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.network.packets import MAX_DETOUR_COUNT, NO_NODE, PRIORITY_CLASSES, Packet
 from tilemesh.network.routing.distance_vector import DistanceVector
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.network.routing.distant_routes import (
+    Candidate,
+    ReversePath,
+    ReversePaths,
+    StationGuide,
+)
+from tilemesh.protocol.mission import MissionPlan
 
 _SCOUT_ROUTE_LIMIT: Final = 256
 _SCOUT_ROUTE_BYTES: Final = 100
@@ -37,9 +50,6 @@ _BLOCKED_PENALTY: Final = 2.5
 _RETURN_PENALTY: Final = 8.0
 _USUAL_SILENCE_S: Final = 0.8
 
-_Candidate = tuple[int, NeighbourEntry]
-"""A neighbour, after its cost to the target."""
-
 
 class Router:
     def __init__(
@@ -52,15 +62,33 @@ class Router:
     ) -> None:
         self._context = table.context
         self._node_id = table.context.node_id
-        self._replica_count = plan.replica_count
         self._table, self._neighbours, self._vector = table, neighbours, vector
         self._scout_gateways: dict[int, int] = {}
-        self._scout_limit = plan.drone_count if self._node_id == TABLET_ID else _SCOUT_ROUTE_LIMIT
-        interval_s = neighbours.compute_beacon_interval(plan.replica_count)
+        is_tablet, node_count = self._node_id in plan.tablet_ids, self._context.node_count
+        self._scout_limit = node_count if is_tablet else _SCOUT_ROUTE_LIMIT
+        self.reverse_paths = ReversePaths(node_count) if is_tablet else ReversePaths()
+        self._guide = StationGuide(plan, neighbours)
+        interval_s = neighbours.compute_beacon_interval(len(plan.replica_ids))
         self._startup_until = now + _STARTUP_INTERVAL_COUNT * interval_s
 
     def get_memory_bytes(self) -> int:
-        return _SCOUT_ROUTE_BYTES * len(self._scout_gateways)
+        distant_bytes = self.reverse_paths.get_memory_bytes() + self._guide.get_memory_bytes()
+        return _SCOUT_ROUTE_BYTES * len(self._scout_gateways) + distant_bytes
+
+    def record_arrival(self, now: float, packet: Packet) -> None:
+        """Remember the way back to the source of `packet`, and add the last link to its cost."""
+        context = self._context
+        relay = packet.source_gateway if packet.source in context.scout_ids else packet.source
+        if relay == self._node_id or not context.is_router(self._node_id):
+            return
+        is_requested = relay in self._neighbours.destinations.requests.requested_at
+        is_near = self._vector.get_cost(relay) < UNREACHABLE and not is_requested
+        if not (is_near or relay == packet.upstream or relay in context.tablet_ids):
+            path = ReversePath(packet.upstream, packet.source_cost, now)
+            self.reverse_paths.record_path(relay, path)
+        entry = self._neighbours.entries.get(packet.upstream)
+        link_cost = entry.link_cost if entry else HOP_COST
+        packet.source_cost = min(UNREACHABLE - 1, packet.source_cost + link_cost)
 
     def record_gateway(self, now: float, scout: int, gateway: int) -> None:
         """Route to `scout` through `gateway`, also what waits on a direct link that is silent."""
@@ -76,24 +104,24 @@ class Router:
         if len(self._scout_gateways) > self._scout_limit:
             del self._scout_gateways[next(iter(self._scout_gateways))]
 
+    def has_route(self, destination: int) -> bool:
+        """Return whether beacons or recent packets show a path to the relay `destination`."""
+        return self._get_known_cost(destination) < UNREACHABLE
+
     def estimate_cost(self, destination: int) -> float:
-        if destination == self._node_id:
-            return 0.0
-        if self._context.is_router(self._node_id):
-            cost = self._vector.get_cost(destination)
+        if self._context.is_router(self._node_id) or destination == self._node_id:
+            cost = self._estimate_relay_cost(destination)
         else:
-            candidates = self._list_candidates(destination)
-            cost = min((cost + entry.link_cost for cost, entry in candidates), default=UNREACHABLE)
-        if cost < UNREACHABLE:
-            return cost / HOP_COST
-        gateway = self._scout_gateways.get(destination, destination)
-        cost = 0 if gateway == self._node_id else self._vector.get_cost(gateway)
-        return 1 + cost / HOP_COST if cost < UNREACHABLE else math.inf
+            candidates = self._list_offers(destination, self._neighbours.list_usable())
+            cost = min((cost + entry.link_cost for cost, entry in candidates), default=math.inf)
+        if cost == math.inf and destination in self._scout_gateways:
+            cost = HOP_COST + self._estimate_relay_cost(self._scout_gateways[destination])
+        return cost / HOP_COST
 
     def choose_link(self, now: float, packet: Packet) -> Link | None:
         """Return the link for `packet`, whose routing fields are updated, or None."""
         target = packet.destination
-        if target > self._replica_count:
+        if target in self._context.scout_ids:
             target = packet.destination_gateway = self._find_gateway(packet)
         if target == self._node_id:
             link = self._table.find_link(packet.destination)
@@ -106,12 +134,14 @@ class Router:
             if is_good:
                 return link
         excluded = packet.detours + (packet.upstream,) * self.is_starting(now)
-        if candidates := self._list_candidates(target, excluded):
-            return self._choose_neighbour(now, packet, target, candidates)
-        # Until beacons have been heard, a replica that starts among the others tries them directly.
-        if self.is_starting(now) and not (link and link.is_down):
-            return self._table.get_link(target) if target <= self._replica_count else None
-        return None
+        entries = [e for e in self._neighbours.list_usable() if e.node_id not in excluded]
+        if candidates := self._list_offers(target, entries):
+            chosen = self._choose_neighbour(now, packet, target, candidates)
+        else:
+            chosen = self._choose_unoffered_link(now, packet, target, entries)
+        if chosen is None and self._context.is_router(self._node_id):
+            self._request_route(now, target)
+        return chosen
 
     def is_starting(self, now: float) -> bool:
         """Return whether this router may not have heard all its neighbours yet."""
@@ -120,8 +150,46 @@ class Router:
     def may_wait_for_route(self, now: float, packet: Packet) -> bool:
         """Return whether an accepted packet waits, for a scout's handover or for beacons."""
         is_accepted = packet.upstream != NO_NODE or packet.next_hop != NO_NODE
-        wait_s = _ROUTE_WAIT_S * (1 + 2 * (packet.destination > self._replica_count))
+        wait_s = _ROUTE_WAIT_S * (1 + 2 * (packet.destination in self._context.scout_ids))
         return is_accepted and now - packet.queued_at < wait_s
+
+    def _get_known_cost(self, relay: int) -> int:
+        """A reverse path from before the loss of the route proves nothing."""
+        cost = 0 if relay == self._node_id else self._vector.get_cost(relay)
+        if cost < UNREACHABLE:
+            return cost
+        if relay not in self._neighbours.destinations.columns:
+            entry, link = self._neighbours.entries.get(relay), self._table.links.get(relay)
+            if entry and not (link and link.is_down):
+                return entry.link_cost
+        path = self.reverse_paths.get_path(relay)
+        if path and path.received_at > self._vector.get_loss_time(relay):
+            return min(UNREACHABLE - 1, path.cost + HOP_COST)
+        return UNREACHABLE
+
+    def _estimate_relay_cost(self, relay: int) -> float:
+        if (cost := self._get_known_cost(relay)) < UNREACHABLE:
+            return cost
+        may_be_distant = self._neighbours.destinations.offered_count >= LARGE_PARTITION_SIZE
+        return self._guide.estimate_cost(relay) if may_be_distant else math.inf
+
+    def _choose_unoffered_link(
+        self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
+    ) -> Link | None:
+        entries = [entry for entry in entries if entry.node_id != packet.upstream]
+        path, link = self.reverse_paths.get_path(target), self._table.links.get(target)
+        candidates = [(path.cost, e) for e in entries if path and e.node_id == path.next_hop]
+        if not candidates and self.is_starting(now) and not (link and link.is_down):
+            # Until beacons have been heard, a replica that starts among the others tries them.
+            return None if target in self._context.scout_ids else self._table.get_link(target)
+        candidates = candidates or self._guide.list_candidates(target, entries)
+        return self._choose_neighbour(now, packet, target, candidates) if candidates else None
+
+    def _request_route(self, now: float, target: int) -> None:
+        destinations = self._neighbours.destinations
+        if destinations.columns.get(target, math.inf) >= destinations.permanent_count:
+            is_new = destinations.requests.add_request(now, RouteRequest(target, now))
+            self._context.counters["route_requests"] += is_new
 
     def _find_gateway(self, packet: Packet) -> int:
         """Return the relay next to the scout that is the destination, or the scout if it relays."""
@@ -132,12 +200,9 @@ class Router:
             return scout
         return self._scout_gateways.get(scout, scout)
 
-    def _list_candidates(self, target: int, excluded: tuple[int, ...] = ()) -> list[_Candidate]:
-        entries = [e for e in self._neighbours.list_usable() if e.node_id not in excluded]
-        is_known = target < self._neighbours.destination_count
-        candidates = [
-            (e.costs[target], e) for e in entries if is_known and e.costs[target] < UNREACHABLE
-        ]
+    def _list_offers(self, target: int, entries: list[NeighbourEntry]) -> list[Candidate]:
+        get_offer = self._neighbours.get_offer
+        candidates = [(cost, e) for e in entries if (cost := get_offer(e, target)) < UNREACHABLE]
         if self._context.is_router(self._node_id):
             return candidates
         costs = {entry: cost for cost, entry in candidates}
@@ -145,12 +210,13 @@ class Router:
         return [(min(limit, costs.get(e, limit)), e) for e in entries if e.is_relay or e in costs]
 
     def _choose_neighbour(
-        self, now: float, packet: Packet, target: int, candidates: list[_Candidate]
+        self, now: float, packet: Packet, target: int, candidates: list[Candidate]
     ) -> Link | None:
         """Choose among the neighbours that are closer to the target than this node is."""
         own_cost = min(cost + entry.link_cost for cost, entry in candidates)
         # Bulk traffic to the tablet may take one lateral hop at a time, which spreads the load.
-        slack = packet.destination == TABLET_ID and not PRIORITY_CLASSES >> packet.traffic_class & 1
+        is_for_tablet = packet.destination in self._context.tablet_ids
+        slack = is_for_tablet and not PRIORITY_CLASSES >> packet.traffic_class & 1
         limit = max(own_cost, min(own_cost + slack, packet.bound))
         _, cost, peer = min(
             (
@@ -162,8 +228,11 @@ class Router:
             if cost < limit
         )
         if cost and cost >= packet.bound and self._node_id not in packet.detours:
-            age_s = now - self._vector.get_advance_time(target)
-            is_alive = age_s < _LIVENESS_S + _LIVENESS_HOP_S * (own_cost / HOP_COST) ** 2
+            path = self.reverse_paths.get_path(target)
+            alive_at = max(
+                self._vector.get_advance_time(target), path.received_at if path else -math.inf
+            )
+            is_alive = now - alive_at < _LIVENESS_S + _LIVENESS_HOP_S * (own_cost / HOP_COST) ** 2
             if len(packet.detours) >= (MAX_DETOUR_COUNT if is_alive else 1):
                 return None
             packet.detours += (self._node_id,)

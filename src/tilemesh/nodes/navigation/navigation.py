@@ -1,6 +1,5 @@
 """Steers one node, takes the tablet's tasks, and gossips with its neighbours."""
 
-import math
 from typing import Any, Final
 
 import numpy as np
@@ -12,6 +11,7 @@ from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.trail import TRAIL_BYTES
 from tilemesh.localization.localizer import Localizer
 from tilemesh.model.kernel import ignore_operations
+from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.gossip import Gossiper
 from tilemesh.nodes.navigation.messages import Gossip
@@ -114,9 +114,8 @@ class Navigation:
         mesh, replica_count = self._mesh, self._plan.replica_count
         neighbours, routed_count = mesh.list_neighbours(), 0
         if self._is_relay:
-            costs = map(mesh.estimate_cost, range(1, replica_count + 1))
-            routed_count = sum(map(math.isfinite, costs))
-            has_majority = 2 * routed_count > replica_count
+            routed_count = sum(map(mesh.has_route, self._plan.replica_ids))
+            has_majority = routed_count > min(replica_count / 2, LARGE_PARTITION_SIZE)
         else:
             has_majority = any(neighbour.node_id != TABLET_ID for neighbour in neighbours)
         attached_count = self._reporter.count_attached_scouts()

@@ -1,15 +1,17 @@
 """A scout that an autopilot flies cannot move to a gap in the mesh, so it relays from its patrol.
 
 It stands in for its floor's relay while that is missing and replicas are unreachable. Neither
-holds while merely the tablet is off, a floor is partitioned, or the scout hears nobody.
+holds while merely the tablet is off, a floor is partitioned, or the scout hears nobody. In a swarm
+that exceeds the scope of the routes, a neighbour without a route to a tablet is the sign instead.
 """
 
 import math
 from typing import Final
 
+from tilemesh.network.discovery.destinations import is_scoped
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.protocol.hardware import Platform
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 
 _CHECK_INTERVAL_S: Final = 1.0
 _START_DELAY_S: Final = 20.0
@@ -48,16 +50,17 @@ class PlannedScout(Scout):
         """Of the relays that hear each other on one floor, the lowest id serves for all."""
         context, mesh, plan = self._context, self._mesh, self._context.plan
         floor = plan.get_floor(context.platform.get_position()[2])
-        relays = [item for item in mesh.list_neighbours() if item.node_id != TABLET_ID]
+        relays = [item for item in mesh.list_neighbours() if item.node_id not in plan.tablet_ids]
         if any(
             plan.get_floor(relay.position[2]) == floor
             for relay in relays
             if relay.node_id < context.node_id or not is_relay
         ):
             return False
-        replica_ids = range(1, plan.replica_count + 1)
+        if is_scoped(plan):  # No relay has a route to every replica.
+            return any(is_relay or relay.tablet_cost == math.inf for relay in relays)
         return any(
-            sum(mesh.estimate_cost_from(relay.node_id, n) == math.inf for n in replica_ids)
+            sum(mesh.estimate_cost_from(relay.node_id, n) == math.inf for n in plan.replica_ids)
             >= (1 if is_relay else _MIN_UNREACHABLE_COUNT)
             for relay in relays
         )

@@ -191,7 +191,7 @@ class Peers:
             peer.is_neighbour, peer.unrouted_s = False, now
         if peer.is_neighbour:
             return now - peer.alive_s
-        if self._mesh.estimate_cost(replica) == math.inf:
+        if not self._mesh.has_route(replica):
             peer.unrouted_s = now
         elif peer.asked_s == math.inf or now - peer.unrouted_s > _ROUTE_HOLD_S:
             peer.alive_s = now

@@ -7,7 +7,7 @@ alternatives.
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
 
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import (
     MAX_VOTER_COUNT,
     MEMBER_COUNT,
@@ -33,10 +33,10 @@ def split_participants(
         if len(by_id) < MAX_VOTER_COUNT:
             by_id.setdefault(node.node_id, node)
     voter_ids = [candidate.node_id for candidate in candidates[:MAX_VOTER_COUNT]]
-    if TABLET_ID in voter_ids and len(voter_ids) == MEMBER_COUNT == len(by_id) - 1:
+    if len(voter_ids) == MEMBER_COUNT == len(by_id) - 1:
         # Both replicas must confirm each entry anyway, and three voters tolerate no restart beside
         # a loss. As one of two reserves, the tablet only helps the third replica to break a tie.
-        voter_ids.remove(TABLET_ID)
+        voter_ids = [node_id for node_id in voter_ids if node_id not in plan.tablet_ids]
     voter_ids = balance_hosts(plan, voter_ids, members)
     reserves = tuple(node for node in by_id.values() if node.node_id not in voter_ids)
     return tuple(by_id[node_id] for node_id in sorted(voter_ids)), reserves[: len(voter_ids)]

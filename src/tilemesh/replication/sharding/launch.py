@@ -26,7 +26,7 @@ class Dormancy:
     ) -> None:
         plan = context.plan
         self._context = context
-        launch_s = plan.replica_count * plan.navigation.launch_interval_s
+        launch_s = len(plan.replica_ids) * plan.navigation.launch_interval_s
         flight_s = float(estimate_flight_s(plan, plan.entrance, context.placement.centers[shard]))
         self._end_s = now + launch_s + _FLIGHT_MARGIN * flight_s + _MISSING_TIMEOUT_S
         self._end_s += _WITNESS_DELAY_S * (context.node_id not in configuration.members)

@@ -1,0 +1,102 @@
+"""The ways to a relay that no neighbour offers: its packets' reverse path, or its station."""
+
+import math
+from typing import Final, NamedTuple
+
+from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, decode_position
+from tilemesh.network.discovery.destinations import is_scoped
+from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import estimate_distance, get_station, plan_compact_stations
+
+REVERSE_PATH_LIFETIME_S: Final = 60.0
+
+_MAX_REVERSE_PATH_COUNT: Final = 192
+_REVERSE_PATH_BYTES: Final = 190
+_SCOPE_DISTANCE: Final = 1.25
+"""In radio ranges. A replica that is at a nearer station is in the scope."""
+_COST_PER_RANGE: Final = 2 * HOP_COST
+_POSITION_BASE_COST: Final = 32 * HOP_COST
+"""Above the costs of routes, so that a packet that falls back to positions makes a detour."""
+
+Candidate = tuple[int, NeighbourEntry]
+"""A neighbour, after its cost to the target."""
+
+
+class ReversePath(NamedTuple):
+    next_hop: int
+    cost: int
+    """From `next_hop` on."""
+    received_at: float
+
+
+class ReversePaths:
+    """By relay, the neighbour from which its latest packet, or that of its scout, arrived."""
+
+    def __init__(self, max_count: int = _MAX_REVERSE_PATH_COUNT) -> None:
+        self._max_count = max_count
+        self._paths: dict[int, ReversePath] = {}
+        """The oldest first."""
+
+    def get_memory_bytes(self) -> int:
+        return _REVERSE_PATH_BYTES * len(self._paths)
+
+    def get_path(self, relay: int) -> ReversePath | None:
+        return self._paths.get(relay)
+
+    def record_path(self, relay: int, path: ReversePath) -> None:
+        self._paths.pop(relay, None)
+        self._paths[relay] = path
+        if len(self._paths) > self._max_count:
+            del self._paths[next(iter(self._paths))]
+
+    def remove_expired(self, now: float) -> None:
+        while self._paths:
+            relay, path = next(iter(self._paths.items()))
+            if now - path.received_at < REVERSE_PATH_LIFETIME_S:
+                return
+            del self._paths[relay]
+
+
+class StationGuide:
+    """Greedy forwarding toward the position at which a replica is expected to land."""
+
+    def __init__(self, plan: MissionPlan, neighbours: NeighbourTable) -> None:
+        self._plan, self._neighbours = plan, neighbours
+        self._is_scoped = is_scoped(plan)
+
+    def get_memory_bytes(self) -> int:
+        return plan_compact_stations(self._plan).nbytes if self._is_scoped else 0
+
+    def estimate_cost(self, target: int) -> float:
+        """Return the likely cost of a path to `target`; infinite unless its station is distant."""
+        if (station := self._get_station(target)) is None:
+            return math.inf
+        distance = estimate_distance(self._plan, self._neighbours.position, station)
+        return HOP_COST + _COST_PER_RANGE * distance if distance > _SCOPE_DISTANCE else math.inf
+
+    def list_candidates(self, target: int, entries: list[NeighbourEntry]) -> list[Candidate]:
+        """Return the relays among `entries` that are nearer to the station of `target`."""
+        if (station := self._get_station(target)) is None:
+            return []
+        own_cost = self._compute_cost(self._neighbours.position, station)
+        candidates = (
+            (
+                self._compute_cost(decode_position(entry.position, self._plan.entrance), station),
+                entry,
+            )
+            for entry in entries
+            if entry.is_relay
+        )
+        return [
+            (min(cost, UNREACHABLE - 1), entry) for cost, entry in candidates if cost < own_cost
+        ]
+
+    def _compute_cost(self, position: Vector, station: Vector) -> int:
+        distance = estimate_distance(self._plan, position, station)
+        return _POSITION_BASE_COST + round(_COST_PER_RANGE * distance)
+
+    def _get_station(self, target: int) -> Vector | None:
+        has_station = self._is_scoped and target in self._plan.replica_ids
+        return get_station(self._plan, target) if has_station else None
