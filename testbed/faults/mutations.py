@@ -118,7 +118,7 @@ def drop_slow_member(patch):
 def omit_tablet_witness(patch):
     """A small swarm has an odd count of voters, which dead and restarted ones exhaust."""
     patch.setattr(Placement, "_list_voters", lambda self, n: self.members[n] + self.witnesses[n])
-    patch.setattr(Placer, "_can_reach_tablet", lambda self, now: False)
+    patch.setattr(Placer, "_list_tablets", lambda self, now: [])
 
 
 def write_in_one_pack(patch):

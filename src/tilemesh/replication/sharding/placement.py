@@ -4,10 +4,9 @@ Every tile belongs to one shard for the whole mission. The voters change later, 
 """
 
 import functools
-import math
 from array import array
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Any, Final
 
@@ -17,19 +16,20 @@ from scipy.optimize import linear_sum_assignment
 
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
-from tilemesh.protocol.stations import plan_stations
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import FLOOR_DISTANCE, plan_stations
+from tilemesh.protocol.stations import estimate_distance as estimate_distance
 from tilemesh.replication.raft.messages import (
     MAX_VOTER_COUNT,
     MEMBER_COUNT,
     Configuration,
     Incarnation,
 )
+from tilemesh.replication.sharding.voter_ranking import count_host_excess, exceeds_floor_quota
 
 LOCAL_DISTANCE: Final = 0.4
 """The leadership moves at once to a replica this near to the shard's centre."""
 
-_FLOOR_DISTANCE: Final = 0.4
 _OBJECT_BYTES: Final = 1500
 
 
@@ -58,7 +58,8 @@ class Placement:
     members: _Table
     """The initial members of each shard, the first leader first."""
     witnesses: _Table
-    """The initial witnesses among the replicas. The tablet makes an odd count of voters even."""
+    """The initial witnesses among the replicas. A tablet makes an odd count of voters even."""
+    tablet_id: int
 
     @property
     def nbytes(self) -> int:
@@ -78,7 +79,7 @@ class Placement:
 
     def _list_voters(self, shard: int) -> tuple[int, ...]:
         replicas = self.members[shard] + self.witnesses[shard]
-        return replicas + (TABLET_ID,) * (len(replicas) % 2)
+        return replicas + (self.tablet_id,) * (len(replicas) % 2)
 
 
 @functools.lru_cache(maxsize=4)
@@ -87,13 +88,13 @@ def plan_shards(plan: MissionPlan) -> Placement:
 
     The members are the replicas that are likely to land there. A wrong guess costs one move.
     """
-    grid, replica_count = plan.grid, plan.replica_count
+    grid, replica_count = plan.grid, len(plan.replica_ids)
     if replica_count < MEMBER_COUNT:
         raise ValueError(f"replica_count is {replica_count}; a shard needs {MEMBER_COUNT} replicas")
     centers = grid.compute_tile_centers()
     radio_centers = centers / plan.radio.range_m
     floors = np.array([plan.get_floor(z) for z in centers[:, 2]])
-    radio_centers[:, 2] += _FLOOR_DISTANCE * floors
+    radio_centers[:, 2] += FLOOR_DISTANCE * floors
 
     def compute_center(block: NDArray[np.intp]) -> Vector:
         x, y, z = centers[block].mean(axis=0).round(3).tolist()
@@ -113,41 +114,18 @@ def plan_shards(plan: MissionPlan) -> Placement:
         [_round_distance(plan, center, goal) for goal in goals] for center in block_centers
     ]
     _, leaders = linear_sum_assignment(np.square(distances))
-    duties: Counter[int] = Counter()
+    shard_counts: Counter[int] = Counter()
     voter_ids = np.array(
-        [_choose_voters(plan, goals, leader, duties) for leader in leaders.tolist()], np.uint16
+        [_choose_voters(plan, goals, leader, shard_counts) for leader in leaders.tolist()],
+        np.uint16,
     )
     return Placement(
         array("H", tile_shards.tolist()),
         _Table(np.array(block_centers)),
         _Table(voter_ids[:, :MEMBER_COUNT]),
         _Table(voter_ids[:, MEMBER_COUNT:]),
+        plan.tablet_ids[0],
     )
-
-
-def is_crowded(floors: Iterable[int], floor: int) -> bool:
-    """Return whether one more voter on `floor` would make two adjacent floors hold half."""
-    counts = Counter(floors)
-    return 2 * (1 + counts[floor] + max(counts[floor - 1], counts[floor + 1])) >= MAX_VOTER_COUNT
-
-
-def count_host_excess(plan: MissionPlan, voter_ids: Iterable[int], node_id: int) -> int:
-    """Return by how many voters `node_id` would take its host past a minority of a full group."""
-    host_count = 1 + sum(plan.get_host(voter) == plan.get_host(node_id) for voter in voter_ids)
-    return max(0, host_count - (MAX_VOTER_COUNT - 1) // 2)
-
-
-def count_useful_voters(floors: Sequence[int]) -> int:
-    """Return how many of the voters on `floors` to keep: not a last one that alone crowds them."""
-    are_crowded = [is_crowded(floors[:index], floor) for index, floor in enumerate(floors)]
-    is_harmful = len(floors) == MAX_VOTER_COUNT and are_crowded[-1] and sum(are_crowded) == 1
-    return len(floors) - is_harmful
-
-
-def estimate_distance(plan: MissionPlan, first: Vector, second: Vector) -> float:
-    """Return a distance in nominal radio ranges. It ranks positions, and says nothing of links."""
-    floor_count = abs(plan.get_floor(first[2]) - plan.get_floor(second[2]))
-    return math.dist(first, second) / plan.radio.range_m + _FLOOR_DISTANCE * floor_count
 
 
 def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> list[Relay]:
@@ -159,47 +137,50 @@ def rank_leaders(plan: MissionPlan, center: Vector, relays: Iterable[Relay]) -> 
         (
             relay
             for relay in relays
-            if relay.is_landed and relay.cost < np.inf and 0 < relay.node_id <= plan.replica_count
+            if relay.is_landed and relay.cost < np.inf and relay.node_id in plan.replica_ids
         ),
         key=lambda relay: (estimate_distance(plan, center, relay.position), relay.node_id),
     )
 
 
 def _choose_voters(
-    plan: MissionPlan, goals: list[Vector], leader: int, duties: Counter[int]
+    plan: MissionPlan, goals: list[Vector], leader: int, shard_counts: Counter[int]
 ) -> list[int]:
     """Return the node ids of `goals[leader]`, of its neighbours on other floors, and of witnesses.
 
     The replicas for far floors fly in one pack, which one collapse can destroy. So the witnesses
-    are replicas that land early. `duties` counts the shards of each, which spreads them evenly.
+    are replicas that land early. `shard_counts`, by replica, spreads them evenly.
     """
     floors = [plan.get_floor(goal[2]) for goal in goals]
     others = [index % len(goals) for index in range(leader + 1, leader + len(goals))]
     distances = [_round_distance(plan, goals[leader], goal) for goal in goals]
     entrance_floor = plan.get_floor(plan.entrance[2])
-    chosen = [leader]
+    chosen, node_ids = [leader], plan.replica_ids
 
     def rank_member(index: int) -> tuple[int, ...]:
         return (
-            any(plan.get_host(index + 1) == plan.get_host(member + 1) for member in chosen),
+            any(
+                plan.get_host(node_ids[index]) == plan.get_host(node_ids[member])
+                for member in chosen
+            ),
             any(floors[index] == floors[member] for member in chosen),
             distances[index],
         )
 
     def rank_witness(index: int) -> tuple[int, ...]:
         return (
-            count_host_excess(plan, (voter + 1 for voter in chosen), index + 1),
-            is_crowded((floors[voter] for voter in chosen), floors[index]),
+            count_host_excess(plan, (node_ids[voter] for voter in chosen), node_ids[index]),
+            exceeds_floor_quota((floors[voter] for voter in chosen), floors[index]),
             abs(floors[index] - entrance_floor),
-            duties[index],
+            shard_counts[index],
             distances[index],
         )
 
     while others and len(chosen) < MAX_VOTER_COUNT:
         chosen.append(min(others, key=rank_member if len(chosen) < MEMBER_COUNT else rank_witness))
         others.remove(chosen[-1])
-    duties.update(chosen)
-    return [index + 1 for index in chosen]
+    shard_counts.update(chosen)
+    return [node_ids[index] for index in chosen]
 
 
 def _round_distance(plan: MissionPlan, first: Vector, second: Vector) -> int:

@@ -1,28 +1,25 @@
 """The leader's choice of its shard's members, witnesses and successor, from what the mesh knows.
 
-The leadership moves to the landed replica nearest to the shard's tiles. That leader then takes
-nearby members on other floors and hosts, and witnesses of which neither two adjacent floors nor
-one host hold half. Costs are in radio ranges. No choice here affects safety.
+The leadership moves to the landed replica nearest to the shard's tiles. The leader describes
+the replicas in its scope, and `voter_ranking` chooses among them. Costs are in radio ranges.
+No choice here affects safety.
 """
 
 import math
-from collections.abc import Callable, Iterable
 from typing import Final
 
 from tilemesh.network.mesh import Relay
-from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.admission.spread import is_spread
+from tilemesh.protocol.stations import estimate_distance, get_station
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import Leader
-from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
-from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
-from tilemesh.replication.sharding.placement import (
-    LOCAL_DISTANCE,
-    count_host_excess,
-    count_useful_voters,
-    estimate_distance,
-    is_crowded,
-    rank_leaders,
+from tilemesh.replication.raft.messages import MEMBER_COUNT
+from tilemesh.replication.raft.reconfiguration import Reconfigurer
+from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, rank_leaders
+from tilemesh.replication.sharding.voter_ranking import (
+    Candidate,
+    Situation,
+    choose_voters,
+    compute_copy_cost,
 )
 from tilemesh.replication.storage.shard_log import ShardLog
 
@@ -30,27 +27,14 @@ _PLAN_INTERVAL_S: Final = 3.0
 _REPAIR_INTERVAL_S: Final = 0.9
 _MOVE_INTERVAL_S: Final = 12.0
 _HOLD_DOWN_S: Final = 20.0
-_CANDIDATE_COUNT: Final = 24
+_WITNESS_MOVE_DISTANCE: Final = 1.5
+"""This near to the tiles, also a leader that is not yet placed takes the witnesses around it."""
 _OPERATIONS_PER_RELAY: Final = 400
 
 _FLYING_COST: Final = 1.5
 _FLYING_LEADER_COST: Final = 0.5
 _HOP_COST: Final = 0.5
 _MAX_HOP_COUNT: Final = 8.0
-_FLOOR_COST: Final = 3.0
-_TABLET_COST: Final = 10.0
-_CROWDING_COST: Final = 20.0
-_MEMBER_MOVE_COST: Final = 0.6
-_WITNESS_MOVE_COST: Final = 2.5
-_FLYING_RECRUIT_COST: Final = 12.0
-"""Neither the links nor the floor of a flying replica will last."""
-_MAX_COPY_COST: Final = 1.5
-"""Below `_FLOOR_COST`, so that even a long log ends up on three floors."""
-_COPY_BYTES_PER_COST: Final = 100_000
-_FROZEN_COST: Final = 1000.0
-_SHARED_HOST_COST: Final = 10.0
-_CRITICAL_HOST_COST: Final = 1.5 * _FROZEN_COST
-"""For all members, or half of the voters, on one host. Only a replica that is down costs more."""
 _SPREAD_COST: Final = 0.05
 """Breaks ties differently for each shard."""
 
@@ -70,15 +54,6 @@ _MIN_OVERLOAD_ENTRY_COUNT: Final = 5
 _MAX_LEADER_BACKLOG_COUNT: Final = 128
 _TRANSFER_INTERVAL_S: Final = 6.0
 _MAX_STEADY_S: Final = 20.0
-
-
-def _choose_cheapest(
-    chosen: list[int], candidates: list[int], count: int, compute_cost: Callable[[int], float]
-) -> None:
-    """Move `candidates` to `chosen` one at a time, until that has `count`."""
-    while candidates and len(chosen) < count:
-        chosen.append(min(candidates, key=compute_cost))
-        candidates.remove(chosen[-1])
 
 
 class Placer:
@@ -146,105 +121,29 @@ class Placer:
             or self._reconfigurer.is_lost(now, member)
         )
 
-    def _locate_replicas(self, now: float, replicas: Iterable[int]) -> dict[int, int]:
-        """Return the floors of this replica, and of those that cannot have joined it unnoticed.
-
-        A report of a flying replica may be old, but replicas fly away from the entrance.
-        """
-        context, mesh = self._context, self._context.mesh
-        own_floor = context.plan.get_floor(context.get_position()[2])
-        outward = own_floor - context.plan.get_floor(context.plan.entrance[2])
-        floors = {context.node_id: own_floor}
-        for relay in filter(None, map(mesh.get_relay, set(replicas) - {context.node_id})):
-            floor = context.plan.get_floor(relay.position[2])
-            is_heard = now - mesh.get_last_heard(relay.node_id) < _POSITION_AGE_S
-            if relay.is_landed or is_heard or (floor - own_floor) * outward > 0:
-                floors[relay.node_id] = floor
-        return floors
-
-    def _needs_spread(self, floors: dict[int, int]) -> bool:
-        return not is_spread(self._context.plan, floors.values())
-
     def _plan_target(self, now: float) -> None:
         context, previous = self._context, self._reconfigurer.target
-        relays = self._list_candidates(now)
-        usable_ids = {n for n in relays if not self._is_unusable(now, n)}
-        usable_ids = set(filter(self._reconfigurer.has_room, usable_ids))
-        is_repairing = len(usable_ids.intersection(self._log.configuration.members)) < 2
+        relays, members = self._list_relays(now), self._log.configuration.members
+        candidates = {n: self._describe_replica(now, relay) for n, relay in relays.items()}
+        is_repairing = sum(n in candidates and candidates[n].is_usable for n in members) < 2
         may_move = now - self._moved_s >= _MOVE_INTERVAL_S
         if may_move or self._successor not in relays:
-            self._successor = self._find_nearer_leader(relays)
-        is_frozen = is_repairing or not may_move or not self._is_placed()
-        floors = {n: context.plan.get_floor(relay.position[2]) for n, relay in relays.items()}
-        floors[context.node_id] = context.plan.get_floor(context.get_position()[2])
-        located = self._locate_replicas(now, relays)
-        located = {n: f for n, f in located.items() if n in previous.members or relays[n].is_landed}
-        is_held = (
-            now - self.leader.withheld_at > _SPREAD_DELAY_S
-            and self._needs_spread(self._locate_replicas(now, previous.members))
-            and not self._needs_spread(located)
+            self._successor = self._find_nearer_leader(relays, candidates)
+        may_move &= not is_repairing
+        is_placed = self._is_placed()
+        situation = Situation(
+            Candidate(context.node_id, context.plan.get_floor(context.get_position()[2]), 0),
+            members,
+            previous,
+            None if is_repairing or self._successor is None else candidates[self._successor],
+            may_move and is_placed,
+            may_move and (is_placed or self._measure_own_distance() < _WITNESS_MOVE_DISTANCE),
+            now - self.leader.withheld_at > _SPREAD_DELAY_S,
+            self.leader.standby_lag_bytes if is_repairing else None,
         )
-        # `_SHARED_HOST_COST` exceeds `_FLOOR_COST`, and would undo the move that ended withholding.
-        keeps_spread = (
-            bool(context.plan.node_hosts)
-            and not is_frozen
-            and not self._needs_spread(self._locate_replicas(now, previous.members))
+        target = choose_voters(
+            context.plan, situation, [*candidates.values(), *self._list_tablets(now)]
         )
-        link_costs = {n: self._compute_link_cost(relay) for n, relay in relays.items()}
-        nearest = sorted(link_costs, key=link_costs.__getitem__)[:_CANDIDATE_COUNT]
-        flying_ids = {n for n, relay in relays.items() if not relay.is_landed}
-        chosen = [context.node_id]
-        if self._successor and not is_repairing:
-            chosen.append(self._successor)
-
-        def compute_member_cost(replica: int) -> float:
-            move_cost = _FROZEN_COST if is_frozen and not is_held else _MEMBER_MOVE_COST
-            is_down = replica not in usable_ids or (
-                context.peers.is_down(now, replica) and replica not in previous.members
-            )
-            is_shared = any(floors[member] == floors[replica] for member in chosen)
-            is_shared &= replica not in flying_ids.intersection(previous.members) or is_held
-            is_packed = (is_held or keeps_spread) and len(chosen) == MEMBER_COUNT - 1
-            is_packed = is_packed and self._needs_spread(
-                {n: located[n] for n in (*chosen, replica) if n in located}
-            )
-            incumbents = self._log.configuration.members + previous.members * (not is_repairing)
-            hosts, host = set(map(context.plan.get_host, chosen)), context.plan.get_host(replica)
-            return (
-                link_costs[replica]
-                + move_cost * (replica not in incumbents)
-                + _SHARED_HOST_COST * (host in hosts)
-                + _CRITICAL_HOST_COST * (hosts == {host} and len(chosen) == MEMBER_COUNT - 1)
-                + 2 * _FROZEN_COST * is_down
-                + _FROZEN_COST * is_packed
-                + _FLYING_RECRUIT_COST
-                * (replica in flying_ids - {*incumbents} and not is_repairing)
-                + _MEMBER_MOVE_COST * (is_repairing and replica not in previous.members)
-                + _FLOOR_COST * (is_shared != (context.plan.placement == "same_floor"))
-                + self._compute_copy_cost(replica, is_repairing=is_repairing)
-            )
-
-        def compute_witness_cost(replica: int) -> float:
-            move_cost = _FROZEN_COST if is_frozen else _WITNESS_MOVE_COST
-            move_cost += _FLYING_RECRUIT_COST * (replica in flying_ids)
-            return (
-                link_costs[replica]
-                + move_cost * (replica not in previous.members + previous.witnesses)
-                + _CRITICAL_HOST_COST * count_host_excess(context.plan, chosen, replica)
-                + _CROWDING_COST * is_crowded([floors[voter] for voter in chosen], floors[replica])
-                + (replica != TABLET_ID and self._compute_copy_cost(replica, is_repairing=False))
-            )
-
-        candidates = sorted({*nearest, *relays.keys() & self.leader.followers.keys()} - {*chosen})
-        _choose_cheapest(chosen, candidates, MEMBER_COUNT, compute_member_cost)
-        members = tuple(chosen)
-        if self._can_reach_tablet(now):
-            candidates.append(TABLET_ID)
-            floors[TABLET_ID] = context.plan.get_floor(context.plan.entrance[2])
-            link_costs[TABLET_ID] = _TABLET_COST
-        _choose_cheapest(chosen, candidates, MAX_VOTER_COUNT, compute_witness_cost)
-        voter_count = count_useful_voters([floors[voter] for voter in chosen])
-        target = Target(members, tuple(chosen[len(members) : voter_count]))
         if list(map(set, target)) != list(map(set, previous)):
             self._moved_s = now
             self._reconfigurer.set_target(target)
@@ -252,42 +151,55 @@ class Placer:
             context.counters["replacements"] += 1
         self._is_repairing = is_repairing
 
-    def _can_reach_tablet(self, now: float) -> bool:
-        has_route = self._context.mesh.estimate_cost(TABLET_ID) < math.inf
-        is_known = has_route or TABLET_ID in self.leader.followers
-        return is_known and not self._reconfigurer.is_lost(now, TABLET_ID)
+    def _list_tablets(self, now: float) -> list[Candidate]:
+        plan, mesh = self._context.plan, self._context.mesh
+        return [
+            Candidate(tablet_id, plan.get_floor(plan.entrance[2]), 0)
+            for tablet_id in plan.tablet_ids
+            if mesh.has_route(tablet_id) or tablet_id in self.leader.followers
+            if not self._reconfigurer.is_lost(now, tablet_id)
+        ]
 
-    def _list_candidates(self, now: float) -> dict[int, Relay]:
-        """A follower stays one until it is lost, even if the mesh knows nothing of it."""
+    def _list_relays(self, now: float) -> dict[int, Relay]:
+        """A follower stays one until it is lost. Beyond the scope, its station is its position."""
         context, followers = self._context, self.leader.followers
-        relays = {n: Relay(n, context.plan.entrance, False, math.inf) for n in followers}
-        relays.pop(TABLET_ID, None)
-        for relay in context.mesh.list_relays():
-            if 0 < relay.node_id <= context.replica_count:
-                relays[relay.node_id] = relay
+        plan, mesh = context.plan, context.mesh
+        relays = {relay.node_id: relay for relay in mesh.list_relays()}
+        for node_id in followers.keys() - relays.keys() - set(plan.tablet_ids):
+            relays[node_id] = Relay(node_id, get_station(plan, node_id), False, math.inf)
         context.charge_operations(_OPERATIONS_PER_RELAY * len(relays))
         return {
             node_id: relay
-            for node_id, relay in relays.items()
-            if (relay.cost < math.inf or node_id in followers)
+            for node_id, relay in sorted(relays.items())
+            if node_id in plan.replica_ids
+            and (node_id in followers or mesh.has_route(node_id))
             and not self._reconfigurer.is_lost(now, node_id)
         }
 
-    def _compute_link_cost(self, relay: Relay) -> float:
-        return (
-            estimate_distance(self._context.plan, self._context.get_position(), relay.position)
+    def _describe_replica(self, now: float, relay: Relay) -> Candidate:
+        """A report of a flying replica may be old, but replicas fly away from the entrance."""
+        context, node_id = self._context, relay.node_id
+        plan, position = context.plan, context.get_position()
+        floor, own_floor = plan.get_floor(relay.position[2]), plan.get_floor(position[2])
+        is_ahead = (floor - own_floor) * (own_floor - plan.get_floor(plan.entrance[2])) > 0
+        is_heard = now - context.mesh.get_last_heard(node_id) < _POSITION_AGE_S
+        is_known = context.mesh.get_relay(node_id) is not None
+        is_member = node_id in self._reconfigurer.target.members + self._log.configuration.members
+        progress = self.leader.followers.get(node_id)
+        return Candidate(
+            node_id,
+            floor,
+            estimate_distance(plan, position, relay.position)
             + _HOP_COST * min(relay.cost, _MAX_HOP_COUNT)
             + _FLYING_COST * (not relay.is_landed)
-            + _SPREAD_COST * ((relay.node_id + self._log.group) % MEMBER_COUNT)
+            + _SPREAD_COST * ((node_id + self._log.group) % MEMBER_COUNT),
+            relay.is_landed,
+            is_known and (relay.is_landed or is_heard or is_ahead),
+            not self._is_unusable(now, node_id)
+            and self._reconfigurer.has_room(node_id)
+            and (is_member or not context.peers.is_down(now, node_id)),
+            self._log.estimate_bytes_after(progress.match_index if progress else 0),
         )
-
-    def _compute_copy_cost(self, replica: int, *, is_repairing: bool) -> float:
-        """A repair takes the standby if the log is long, wherever that is."""
-        progress = self.leader.followers.get(replica)
-        missing_bytes = self._log.estimate_bytes_after(progress.match_index if progress else 0)
-        if is_repairing:
-            return _FLOOR_COST * max(0, missing_bytes / self.leader.standby_lag_bytes - 1)
-        return min(missing_bytes / _COPY_BYTES_PER_COST, _MAX_COPY_COST)
 
     def _measure_own_distance(self) -> float:
         distance = estimate_distance(self._context.plan, self._context.get_position(), self._center)
@@ -298,22 +210,24 @@ class Placer:
         is_useful = self._log.record.outcome_count or self._measure_own_distance() < LOCAL_DISTANCE
         return self._successor is None and self._context.mesh.is_landed() and bool(is_useful)
 
-    def _is_worth_moving(self, distance: float, gain: float) -> bool:
+    def _exceeds_move_threshold(self, distance: float, gain: float) -> bool:
         entry_count = self._log.last_index - self.leader.first_index
         return distance < LOCAL_DISTANCE or entry_count * gain >= _MOVE_ENTRY_COUNT
 
-    def _find_nearer_leader(self, relays: dict[int, Relay]) -> int | None:
+    def _find_nearer_leader(
+        self, relays: dict[int, Relay], candidates: dict[int, Candidate]
+    ) -> int | None:
         own_distance = self._measure_own_distance()
         for relay in rank_leaders(self._context.plan, self._center, relays.values())[:1]:
             distance = estimate_distance(self._context.plan, relay.position, self._center)
-            copy_cost = self._compute_copy_cost(relay.node_id, is_repairing=False)
+            copy_cost = compute_copy_cost(candidates[relay.node_id])
             progress = self.leader.followers.get(relay.node_id)
             load_percent = progress.load_percent if progress else 0
             own_percent = max(_MAX_SUCCESSOR_LOAD_PERCENT, 100 * self._context.mesh.get_load())
             is_busy = load_percent is None or load_percent > own_percent
             if (
                 own_distance > _LEADER_MOVE_RATIO * distance + _LEADER_MOVE_DISTANCE + copy_cost / 3
-                and self._is_worth_moving(distance, own_distance - distance)
+                and self._exceeds_move_threshold(distance, own_distance - distance)
                 and self._reconfigurer.has_room(relay.node_id)
                 and not (is_busy and own_distance < 1)
             ):
