@@ -189,7 +189,7 @@ def ignore_recovery(patch):
 
 def skip_restoration(patch):
     """A replica that returns after a recovery keeps its deltas to itself."""
-    patch.setattr(Restorer, "poll", lambda self, now: None)
+    patch.setattr(Restorer, "_restore_logs", lambda self: iter(()))
 
 
 PLANTS = {
