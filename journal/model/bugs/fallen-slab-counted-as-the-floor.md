@@ -1,4 +1,4 @@
-# A slab of up to about 0.25 m that falls on mapped floor is not mapped (open)
+# A slab of up to about 0.25 m that falls on mapped floor is not mapped
 
 **Found by** an independent test of the map, with one process per node on the hardware API.
 
@@ -19,6 +19,7 @@ Only surface beyond that distance votes to replace the patch.
 | The first case, one run each: pixels of the slabs that are free | 35% | 43% |
 
 It did not help the first case and eroded slopes, so it was not kept. Why the patrols' votes did not suffice was not traced.
-Not tried: to keep the mean height of the samples that a mapped patch makes redundant, and replace the patch once that mean departs.
 
-**Test** (expected failure): `tests/model/test_fallen_slabs.py`.
+**Fix.** [Mean residuals](../decisions/moved-surface.md) replaced the vote.
+
+**Tests:** `tests/model/test_moved_surface.py` and `tests/missions/test_moved_surface.py`.

@@ -21,6 +21,10 @@ lasts days.
 by byte plane, so constant planes cost little. An origin per scout would have saved that, but a scout that runs for over 18 hours would need a
 rebase of every buffer.
 
+That had two costs which I did not foresee, and a test of a scout's memory found both. The free cells were deflated as words, not by plane, so a
+backlog that had just fitted shed 39 samples. And more buffers exceeded 16 kB, at which zlib grows its output by 64 kB, so the transient memory
+passed its 250 kB by 13 kB. Cells are now packed by plane too, and unpacking passes the exact size.
+
 **Also found.** Claims on sectors carried their expiry in 16 bits and saturated too, so after 18 hours every claim had expired and scouts did
 not avoid each other's sectors. A claim lives 35 s, so it now carries the low 16 bits, and the receiver takes the nearest such time.
 A table of 32-bit times exceeded its memory limit at 4,000 drones (104 kB), so it keeps 16-bit offsets from an origin that advances.

@@ -369,7 +369,9 @@ class SceneModel:
         mapped, _ = coverage.build_coverage(mapped_tile.list_view_patches(base_codes, base_kind))
         classes = coverage.classify_patches(samples.patches, mapped)
         is_kept = classes != coverage.EXPLAINED if keep_redundant else classes <= coverage.SUPPORTED
-        kept = samples.select_patches(is_kept)
+        kept = samples.select_patches(
+            is_kept | np.isin(samples.patches["key"], samples.replacement_keys)
+        )
         free_cells = ((samples.free_cells > 0) & (base.codes.cells == CELL_UNKNOWN)).view(np.uint8)
         codes, cells = training.fit_codes(
             kept.patches, free_cells, base_codes, base_kind, self._rule.uses_prior

@@ -15,10 +15,11 @@ from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.sampling.changed_cells import spread_contradictions
 from tilemesh.model.sampling.mapped_tile import list_view_patches
+from tilemesh.model.sampling.moved_surface import add_residuals, match_replacements
 from tilemesh.model.sampling.packed_samples import pack_samples
 from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
 from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
-from tilemesh.model.sampling.tile_borders import mark_duplicates
+from tilemesh.model.sampling.tile_borders import mark_duplicates, transfer_samples
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
@@ -75,7 +76,11 @@ def load_surface_kernels() -> None:
     model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
     spread_contradictions(patches, np.zeros(CELL_COUNT, np.uint8), convert_to_mask(0))
     list_thin_patch_cells(patches, convert_to_mask(0))
-    mark_duplicates(TileSamples().patches, patches, TileSamples().patches, 0)
+    samples = TileSamples().patches
+    mark_duplicates(samples, patches, samples, 0)
+    transfer_samples(samples, patches, 0)
+    add_residuals(patches, samples, 1, 0, convert_to_mask(0))
+    match_replacements(patches, samples)
 
 
 def _sample_frame(model: SceneModel) -> tuple[SampleStore, AppearanceStore]:

@@ -146,7 +146,7 @@ class AppearanceStore:
         if (trained := self.trained_tiles.pop(tile, None)) is None:
             return _NO_BLOCKS
         self._feature_bytes -= len(trained.data) + _ENTRY_BYTES
-        return unpack_records(trained.data, 0, BLOCK_DTYPE, self._charge_operations)[1]
+        return unpack_records(trained.data, 0, np.uint8, BLOCK_DTYPE, self._charge_operations)[1]
 
     def add_features(self, tile: int, blocks: Records, marking_version: float = 0) -> None:
         """Merge `blocks` with the trained blocks of `tile`, as a replica would."""

@@ -27,12 +27,12 @@ from tilemesh.model.field.observation_times import (
     FREE,
     MAX_TIME_S,
     RETRACTED_LEVEL,
-    SOLID_LEVEL,
     SOLID_WALL,
     DeltaTimes,
     OrderedDelta,
     convert_to_tick,
 )
+from tilemesh.model.field.replacements import list_moved_keys, order_replacements
 from tilemesh.model.field.retraction import FIRST_CELL_KEY
 from tilemesh.model.field.site_codes import MASK, SiteCodes
 from tilemesh.model.field.tile_state import TileState
@@ -95,16 +95,22 @@ def convert_view(
     """Return `view` as a delta on `base`, the view of `ancestor`, which is an earlier `state`."""
     view_tick = convert_to_tick(MAX_TIME_S if observed_s is None else observed_s)
     ticks, ancestor_ticks = state.tick_table, ancestor.tick_table
-    keys, codes, times = compute_view_difference(
-        base, ancestor_ticks, view, is_newer=is_newer, view_tick=view_tick
-    )
-    bound = min(max(state.restored_tick, times.retraction_tick), convert_to_tick(MAX_TIME_S))
     is_unordered = ticks > ancestor_ticks * is_newer
     # The view overrules what has not been observed since `ancestor`, so that is no dispute.
+    moved_keys = list_moved_keys(view, build_view(ancestor, view.quality))
+    moved_keys = moved_keys[~_select_solid(is_unordered, moved_keys)]
+    keys, codes, times = compute_view_difference(
+        retraction.retract_from_view(base, moved_keys),
+        ancestor_ticks,
+        view,
+        is_newer=is_newer,
+        view_tick=view_tick,
+    )
+    bound = min(max(state.restored_tick, times.retraction_tick), convert_to_tick(MAX_TIME_S))
     level_keys = keys[(keys >= FIRST_LEVEL_KEY) & (keys < FIRST_CELL_KEY)]
-    level_keys = level_keys[~is_unordered[SOLID_LEVEL, level_keys // PATCH_COUNT % CELL_COUNT]]
-    if len(level_keys):
-        state = retraction.retract_from_state(state, base, level_keys)
+    overruled_keys = np.union1d(moved_keys, level_keys[~_select_solid(is_unordered, level_keys)])
+    if len(overruled_keys):
+        state = retraction.retract_from_state(state, base, overruled_keys)
     np.maximum(ticks[SOLID_WALL], bound + 1, out=ticks[SOLID_WALL], where=is_unordered[SOLID_WALL])
     return ViewDelta(replace(state.replace_ticks(ticks), restored_tick=bound), keys, codes, times)
 
@@ -119,6 +125,8 @@ def order_delta(
 ) -> OrderedDelta:
     """Extend `observation_times.order_delta` to a `state` that may have merged a view."""
     bound = state.restored_tick
+    if source is not Source.VIEW:
+        keys, codes, times = order_replacements(state, base, keys, codes, times)
     if bound == 0 or source is Source.DELTA_IN_VIEW:
         return observation_times.order_delta(state, base, keys, codes, times)
     site_ticks = np.maximum(times.site_ticks, (bound + 1) * (codes.sites < FIRST_LEVEL_SITE))
@@ -139,6 +147,12 @@ def order_delta(
         np.union1d(ordered.keys, FIRST_CELL_KEY + np.flatnonzero(is_disputed)),
         SiteCodes.from_dense(ordered.codes.to_dense(), cells),
     )
+
+
+def _select_solid(table: CellMask, keys: Integers) -> CellMask:
+    """Return the element of `table`, shaped as a `tick_table`, that dates each patch in `keys`."""
+    rows = SOLID_WALL + (keys >= FIRST_LEVEL_KEY)
+    return np.asarray(table[rows, keys // PATCH_COUNT % CELL_COUNT])
 
 
 def _find_removed_level(codes: SiteCodes, remaining: SiteCodes) -> CellMask:

@@ -132,17 +132,17 @@ class CrossingLog:
         return np.zeros(TICK_SHAPE, TICK_DTYPE), columns
 
     def _unpack_entry(self, data: bytes) -> tuple[Ticks, Records]:
-        tick_bytes, ticks = int.from_bytes(data[:2]), np.zeros(TICK_SHAPE, TICK_DTYPE)
+        tick_count, ticks = int.from_bytes(data[:2]), np.zeros(TICK_SHAPE, TICK_DTYPE)
         tick_data, columns = unpack_records(
-            data[2:], tick_bytes, COLUMN_DTYPE, self._charge_operations
+            data[2:], tick_count, TICK_DTYPE, COLUMN_DTYPE, self._charge_operations
         )
-        ticks[plane_crossings.find_crossed_planes(columns)] = tick_data.view(TICK_DTYPE)
+        ticks[plane_crossings.find_crossed_planes(columns)] = tick_data
         return ticks, columns
 
     def _store_entry(self, tile: int, ticks: Ticks, columns: Records) -> None:
-        """Pack only the `ticks` of crossed planes, after their length in bytes."""
+        """Pack only the `ticks` of crossed planes, after their count."""
         self.take_entry(tile)
         ticks = ticks[ticks > 0]
-        data = ticks.nbytes.to_bytes(2) + pack_records(ticks, columns, self._charge_operations)
+        data = len(ticks).to_bytes(2) + pack_records(ticks, columns, self._charge_operations)
         self._entries[tile] = data
         self.nbytes += len(data) + _ENTRY_BYTES

@@ -28,8 +28,17 @@ from tilemesh.model.field.site_codes import DISTANCE_STEPS, MASK, dequantize_pat
 from tilemesh.model.kernel import Bytes, Codes, Records, Shorts, as_int
 
 PATCH_DTYPE: Final = np.dtype(
-    [("key", np.uint16), ("distance", np.int16), ("miss_score", np.int8), ("drop_score", np.int8)]
+    [
+        ("key", np.uint16),
+        ("distance", np.int16),
+        ("miss_score", np.int8),  # see `ray_votes`
+        ("drop_score", np.int8),
+        ("residual", np.int8),  # see `moved_surface`
+        ("weight", np.uint8),  # of the residual, plus one of the flags below
+    ]
 )
+MOVED_OUT, MOVED_IN = 0x40, 0x80
+"""The surface of the patch has moved towards its observers, or away from them."""
 NO_PATCHES: Final = np.empty(0, PATCH_DTYPE)
 ABSENT: Final = 2000
 UNKNOWN_DISTANCE: Final = 1000
@@ -107,8 +116,8 @@ def measure_gap(coverage: Shorts, site: int, patch: int, distance: int) -> int:
 
 @compile_kernel
 def append_patches(patches: Records, added: Records) -> Records:
-    """Return `patches` followed by the `PATCH_DTYPE` fields of `added`."""
-    result = np.empty(len(patches) + len(added), PATCH_DTYPE)
+    """Return `patches` followed by the positions and scores of `added`."""
+    result = np.zeros(len(patches) + len(added), PATCH_DTYPE)
     for index in range(len(patches)):
         result[index] = patches[index]
     for index in range(len(added)):
@@ -137,3 +146,11 @@ def inherit_scores(patches: Records, previous: Records) -> None:
             if abs(old["distance"] - record["distance"]) <= LAYER_TOLERANCE // 2:
                 record["miss_score"] = _combine_scores(record["miss_score"], old["miss_score"])
                 record["drop_score"] = _combine_scores(record["drop_score"], old["drop_score"])
+
+
+def inherit_residuals(patches: Records, previous: Records) -> None:
+    """Copy the residuals of the `previous` patches that are still at the same distance."""
+    _, rows, old_rows = np.intersect1d(patches["key"], previous["key"], return_indices=True)
+    is_same = patches["distance"][rows] == previous["distance"][old_rows]
+    for name in ("residual", "weight"):
+        patches[name][rows[is_same]] = previous[name][old_rows[is_same]]

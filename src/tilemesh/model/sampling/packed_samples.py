@@ -6,8 +6,6 @@ delta, and rounding them again changes nothing.
 
 from typing import Final, NamedTuple
 
-import numpy as np
-
 from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.field.cell_sets import (
     CellSet,
@@ -76,6 +74,7 @@ def pack_samples(samples: TileSamples, charge_operations: ChargeOperations) -> P
 
 
 def unpack_samples(packed: PackedSamples, charge_operations: ChargeOperations) -> TileSamples:
-    cell_bytes = CELL_COUNT * np.dtype(TICK_DTYPE).itemsize
-    cells, patches = unpack_records(packed.data, cell_bytes, SAMPLE_DTYPE, charge_operations)
-    return TileSamples(patches, cells.view(TICK_DTYPE).copy(), *packed[1:])
+    cells, patches = unpack_records(
+        packed.data, CELL_COUNT, TICK_DTYPE, SAMPLE_DTYPE, charge_operations
+    )
+    return TileSamples(patches, cells, *packed[1:])

@@ -36,7 +36,6 @@ from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_POSITIONS,
     CELL_UNITS,
-    LAYER_TOLERANCE,
     MAX_DISTANCE,
     NEIGHBORS,
     NO_SITE,
@@ -81,7 +80,6 @@ _THIN_VOTE_PIXEL_WIDTH: Final = 0.19
 """A frame's vote against a thin patch is this over the width of a pixel there, rounded down. So a
 bar of 20 mm is expected to be hit at least 5 times before its score rises from 0 to a retraction,
 and 8 times from `MIN_SCORE`."""
-_COVER_VOTE: Final = 6
 _DROP_VOTE: Final = 8
 _CORE_HIT_VOTES: Final = np.array([-8, -3])
 """Against drops, near and far. Noise rarely moves a sample from a hole's rim to a patch's core."""
@@ -100,6 +98,9 @@ _MAX_SITE_DISTANCE: Final = 0.6
 _MAX_SLOPE: Final = 1.4
 _MIN_INCIDENCE_SINE: Final = 0.15
 """A thin sheet that is seen at a flatter angle is invisible, although it is there."""
+_MIN_SLOPE: Final = 0.25
+_SLOPE_ERROR: Final = 0.15
+"""A view's steps put this error into the slope of a sheet that is steeper than `_MIN_SLOPE`."""
 _MIN_UNLOCATED_SINES: Final = np.array([0.8, 0.8, 0.3])
 """The same by axis, for a patch without a distance. It may lie on a diagonal wall, or on a ramp."""
 _MIN_SHEET_PIXELS: Final = 1.0
@@ -335,18 +336,6 @@ def _count_deep_rays(pixels: Pixels, camera: Floats, center: _Point) -> tuple[in
 
 
 @compile_inline_kernel
-def _has_core_hit(pixels: Pixels, camera: Floats, direction: int, center: _Point) -> bool:
-    row, column, _ = projection = _project_point(camera, direction >> 1, center)
-    pixel = _get_nearest_pixel(pixels, projection)
-    if pixel == 0 or pixel & DIRECTION_MASK != direction:
-        return False
-    end = _get_ray_end(camera, direction >> 1, pixel, int(row + 0.5), int(column + 0.5))
-    return (
-        max(abs(end[0] - center[0]), _measure_lateral_offset(end, center, 1.0)) <= _CORE_HALF_WIDTH
-    )
-
-
-@compile_inline_kernel
 def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> tuple[bool, bool]:
     """Return whether a patch and its neighbours are seen edge-on, and whether they span a plane."""
     distance, height, squared_norm = as_int(coverage[site, patch]), center[0], 1.0
@@ -362,7 +351,8 @@ def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> t
         height -= slope * center[lateral_axis]
         squared_norm += slope * slope
     squared_range = center[0] ** 2 + center[1] ** 2 + center[2] ** 2
-    return height * height < _MIN_INCIDENCE_SINE**2 * squared_norm * squared_range, is_wide
+    min_sine = _MIN_INCIDENCE_SINE + _SLOPE_ERROR * (squared_norm > 1 + _MIN_SLOPE**2)
+    return height * height < min_sine**2 * squared_norm * squared_range, is_wide
 
 
 @compile_kernel
@@ -487,14 +477,6 @@ def vote_on_patches(
                     miss_votes = _MAX_FRAME_SCORE  # No sheet hides between rays.
                     record["miss_score"] = max(record["miss_score"], 0)
                 ray_count += 3
-        elif not is_behind and -overshoot > LAYER_TOLERANCE / CELL_UNITS:
-            # New surface within the patch's own site, such as a fallen slab, replaces the patch.
-            is_in_site = abs(distance - sign * overshoot) < _MAX_SITE_DISTANCE
-            cover = end[0], center[1], center[2]
-            miss_votes = _COVER_VOTE * (
-                is_in_site and _has_core_hit(pixels, camera, direction, cover)
-            )
-            ray_count += 2 * is_in_site
         if axis == _Z_AXIS and _is_among_bars(record, thin_mask):
             deep_count, count = _count_deep_rays(pixels, camera, center)
             ray_count += count

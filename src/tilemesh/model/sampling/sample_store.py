@@ -6,7 +6,7 @@ Every observed sample is counted exactly once: as redundant, as buffered, or in 
 
 import itertools
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -20,6 +20,7 @@ from tilemesh.model.field.cell_sets import (
 )
 from tilemesh.model.field.layout import (
     CELL_COUNT,
+    CELL_UNITS,
     FREE_CELL_AREA_M2,
     MAX_WEIGHT,
     PATCH_AREA_M2,
@@ -43,13 +44,20 @@ from tilemesh.model.sampling import (
     frame_sampling,
     gap_patches,
     mapped_tile,
+    moved_surface,
     open_grids,
     thin_returns,
     tile_borders,
     tile_samples,
 )
 from tilemesh.model.sampling.crossing_log import CrossingLog
-from tilemesh.model.sampling.mapped_tile import ALL_SIDES, IS_CHANGED, IS_KNOWN, MappedTile
+from tilemesh.model.sampling.mapped_tile import (
+    ALL_SIDES,
+    IS_CHANGED,
+    IS_KNOWN,
+    MOVED_OUT,
+    MappedTile,
+)
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.pixels import Pixels
 from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
@@ -68,6 +76,8 @@ _RETRACTION_FACTOR: Final = 2
 """The novelty of a contradicted patch, relative to a new one."""
 _PHANTOM_FACTOR: Final = 10
 """Added after many misses, in a hole or in a changed tile, so that one patch is worth a write."""
+_MIN_CHANGED_PATCH_COUNT: Final = 9
+"""So many moved patches count as phantoms."""
 _COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
 _SURFACE_TILE_COUNT: Final = 4
 """About the tiles in which a frame has samples and no free space."""
@@ -110,6 +120,8 @@ class SampleStore:
         self._recent_frames = RecentFrames(grid, charge_operations, self._log_crossings)
         self._buffer_bytes = _TABLE_BYTES
         self._tick = UNTIMED
+        self.pose_error_m = 0.0
+        """A bound on the error that consecutive frames share, such as drift."""
         self.sample_count = 0
 
     def __contains__(self, tile: int) -> bool:
@@ -169,15 +181,18 @@ class SampleStore:
                     pixels, camera, frame.range_m, visible_tiles, self._tick
                 )
                 self._vote_on_map(visible_tiles, changed_tiles)
-            groups = zip(tiles.tolist(), itertools.pairwise(bounds.tolist()), strict=True)
-            for tile, (start, end) in groups:
+            groups = dict(zip(tiles.tolist(), np.split(samples, bounds[1:-1]), strict=False))
+            for tile in groups:
                 if observer is not None:
                     (i, j, k), (size_x, size_y, size_z) = grid.get_tile_index(tile), TILE_CELLS
                     offset = x - i * size_x, y - j * size_y, z - k * size_z
-                    observer(tile, samples[start:end], offset, float(fx))
-                if self._add_samples(tile, samples[start:end]):
-                    changed_tiles[tile] = None
-            del samples
+                    observer(tile, groups[tile], offset, float(fx))
+            changed_tiles |= {
+                tile: None
+                for tile, group in self._transfer_border_samples(groups)
+                if self._add_samples(tile, group)
+            }
+            del samples, groups
         for tile in visible_tiles:
             if tile in self:
                 self._recent_frames.add_latest_votes(
@@ -206,6 +221,10 @@ class SampleStore:
             patch_count += int(
                 _RETRACTION_FACTOR * contradicted_count + _PHANTOM_FACTOR * phantom_count
             )
+        replacement_count = int(np.count_nonzero(self._match_replacements(entry, buffer) >= 0))
+        patch_count += _RETRACTION_FACTOR * replacement_count
+        if replacement_count >= _MIN_CHANGED_PATCH_COUNT:
+            patch_count += _PHANTOM_FACTOR * replacement_count
         if buffer.thin_cells:
             thin_mask = convert_to_mask(buffer.thin_cells)
             cells = create_cell_set(thin_returns.list_thin_patch_cells(entry.patches, thin_mask))
@@ -234,9 +253,11 @@ class SampleStore:
         return np.asarray(ndimage.binary_opening(cells, np.ones((2, 2))))
 
     def is_contradicted(self, tile: int) -> bool:
-        """Return whether rays have passed through surface that is mapped in `tile`."""
+        """Return whether surface that is mapped in `tile` has been seen through, or has moved."""
         patches = self._cache.get_open_patches(tile)
-        return bool(len(patches) and patches["miss_score"].max() >= RETRACTION_SCORE)
+        return bool(
+            ((patches["miss_score"] >= RETRACTION_SCORE) | (patches["weight"] >= MOVED_OUT)).any()
+        )
 
     def contradicts_view(self, tile: int, view: TileView) -> bool:
         """Return whether the evidence on `tile` could remove surface, given its outdated `view`.
@@ -250,7 +271,9 @@ class SampleStore:
         thin_mask = convert_to_mask(view.thin_cells)
         self._recent_frames.replay_votes(tile, patches, patches, _NO_FLAGS.copy(), thin_mask)
         self._crossings.contradict_patches(tile, patches, mapped_tile.NO_PATCHES, buffer.patches)
-        return bool(self._build_coverage(MappedTile(patches))[1].any())
+        self._add_residuals(patches, buffer.patches, MAX_WEIGHT, thin_mask)
+        is_moved = patches["weight"] >= MOVED_OUT
+        return bool((self._build_coverage(MappedTile(patches))[1] | is_moved).any())
 
     def record_view(self, tile: int, view: TileView) -> int:
         """Replace what is known to be mapped, and return the count of samples that this drops.
@@ -267,6 +290,9 @@ class SampleStore:
         entry.retraction_tick = max(entry.retraction_tick, tick)
         buffer, flags = self._open_buffer(tile), entry.cell_flags
         self._crossings.contradict_patches(tile, patches, entry.patches, buffer.patches)
+        mapped_tile.inherit_residuals(patches, entry.patches)
+        is_counted = np.isin(buffer.patches["key"], patches["key"][patches["weight"] > 0])
+        self._add_residuals(patches, buffer.patches[~is_counted], MAX_WEIGHT, thin_mask)
         self._cache.replace_patches(entry, patches)
         mapped, is_contradicted = self._build_coverage(entry)
         is_known = view.codes.cells != CELL_UNKNOWN
@@ -283,7 +309,8 @@ class SampleStore:
         dropped_count = 0
         if not self._keep_redundant:
             classes = self._classify_patches(buffer.patches, mapped)
-            kept = buffer.select_patches(classes != coverage.MAPPED)
+            is_replacement = self._match_replacements(entry, buffer) >= 0
+            kept = buffer.select_patches((classes != coverage.MAPPED) | is_replacement)
             dropped_count = buffer.sample_count - kept.sample_count
             self._replace_patches(buffer, kept.patches, -dropped_count)
         if not (is_contradicted.any() or (buffer.patches["drop_score"] >= RETRACTION_SCORE).any()):
@@ -295,6 +322,8 @@ class SampleStore:
     def take_samples(self, tile: int) -> TileSamples:
         """Remove and return the evidence on `tile`, which from now on counts as merged."""
         samples, entry = self._close_buffer(tile), self._cache.open_tile(tile)
+        added = moved_surface.create_replacements(entry.patches, samples.patches)
+        samples.patches = np.concatenate([samples.patches, added])
         mapped, is_contradicted = self._build_coverage(entry)
         scores = samples.patches["miss_score"]
         indices = open_grids.find_doubtful_patches(
@@ -302,7 +331,12 @@ class SampleStore:
         )
         scores[indices] = scores[indices].clip(1)  # A patch with a miss goes into no delta.
         classes = self._classify_patches(samples.patches, mapped)
-        samples.retracted_patches = entry.patches[is_contradicted]
+        indices = self._match_replacements(entry, samples)
+        moved_surface.set_distances(entry.patches, samples.patches, indices)
+        samples.replacement_keys = samples.patches["key"][indices >= 0]
+        is_retracted = is_contradicted.copy()
+        is_retracted[indices[indices >= 0]] = True
+        samples.retracted_patches = entry.patches[is_retracted]
         cells = samples.retracted_patches["key"] // PATCH_COUNT % CELL_COUNT
         is_free = entry.cell_flags[cells] & ALL_SIDES == ALL_SIDES
         ticks = np.full(len(cells), entry.retraction_tick, TICK_DTYPE)
@@ -311,10 +345,11 @@ class SampleStore:
             ticks[is_late] = crossing_ticks[cells[is_late]]
             samples.retraction_ticks = ticks
         samples.retraction_tick = int(ticks.max(initial=entry.retraction_tick))
-        samples.free_cells[cells] = is_free * ticks
+        is_missed = is_contradicted[is_retracted]
+        samples.free_cells[cells[is_missed]] = (is_free * ticks)[is_missed]
         entry.thin_cells |= samples.thin_cells
-        added_patches = samples.patches[classes <= coverage.SUPPORTED]
-        patches = mapped_tile.append_patches(entry.patches[~is_contradicted], added_patches)
+        added_patches = samples.patches[(classes <= coverage.SUPPORTED) | (indices >= 0)]
+        patches = mapped_tile.append_patches(entry.patches[~is_retracted], added_patches)
         self._cache.replace_patches(entry, patches)
         samples.open_patches = self._find_open_patches(tile, patches, samples.patches)
         samples.crossings = self._crossings.take_entry(tile)
@@ -327,8 +362,7 @@ class SampleStore:
         self._crossings.restore_entry(tile, samples.crossings)
         entry = self._cache.open_tile(tile)
         patches = entry.patches[~np.isin(entry.patches["key"], samples.patches["key"])]
-        patches = mapped_tile.append_patches(patches, samples.retracted_patches)
-        self._cache.replace_patches(entry, patches)
+        self._cache.replace_patches(entry, np.concatenate([patches, samples.retracted_patches]))
         buffer = self._open_buffer(tile)
         entry.retraction_tick = max(entry.retraction_tick, samples.retraction_tick)
         entry.thin_cells &= ~samples.thin_cells
@@ -418,8 +452,13 @@ class SampleStore:
 
     def _add_samples(self, tile: int, samples: Records) -> bool:
         """Buffer the samples that the map does not make redundant; return False if none."""
+        entry = self._cache.open_tile(tile)
+        self._add_residuals(entry.patches, samples, FRAME_WEIGHT_LIMIT, self._build_thin_mask(tile))
         if not self._keep_redundant:
-            mapped, _ = self._build_coverage(self._cache.open_tile(tile))
+            mapped, _ = self._build_coverage(entry)
+            mapped.reshape(-1)[entry.patches["key"][entry.patches["weight"] >= MOVED_OUT]] = (
+                mapped_tile.ABSENT
+            )
             samples = samples[: coverage.remove_mapped_samples(samples, mapped)]
         if len(samples) == 0:
             return False
@@ -428,6 +467,22 @@ class SampleStore:
         self._replace_patches(buffer, patches, len(samples))
         self._charge_operations(len(samples) * RECORD_OPERATIONS + 2 * SITE_COUNT)
         return True
+
+    def _add_residuals(
+        self, patches: Records, samples: Records, weight_limit: int, thin_mask: CellMask
+    ) -> None:
+        if len(patches) and len(samples):
+            pose_error = int(self.pose_error_m / self._grid.cell_m * CELL_UNITS)
+            self._charge_operations(
+                moved_surface.add_residuals(patches, samples, weight_limit, pose_error, thin_mask)
+            )
+
+    def _match_replacements(self, entry: MappedTile, buffer: TileSamples) -> Integers:
+        if not (entry.patches["weight"] >= MOVED_OUT).any():
+            return np.full(len(buffer.patches), -1)
+        record_operations = moved_surface.RECORD_OPERATIONS * len(buffer.patches)
+        self._charge_operations(moved_surface.SETUP_OPERATIONS + record_operations)
+        return moved_surface.match_replacements(entry.patches, buffer.patches)
 
     def _vote_on_map(self, tiles: Iterable[int], changed_tiles: dict[int, None]) -> None:
         for tile in tiles:
@@ -442,20 +497,42 @@ class SampleStore:
                 self._open_buffer(tile)
                 changed_tiles[tile] = None
 
-    def _mark_border_duplicates(self, tile: int) -> None:
-        patches, index = self._buffers[tile].patches, self._grid.get_tile_index(tile)
-        sides, patch_count = tile_borders.find_sides(patches), len(patches)
+    def _list_neighbors(self, tile: int, patches: Records) -> Iterator[tuple[int, int]]:
+        """Yield each side of `tile` that some of `patches` lie against, with the tile beyond it."""
+        sides, index = tile_borders.find_sides(patches), self._grid.get_tile_index(tile)
+        self._charge_operations(len(patches) * tile_borders.PATCH_OPERATIONS)
         for side in range(sides.bit_length()):
             (axis, is_upper), other = divmod(side, 2), list(index)
             other[axis] += 2 * is_upper - 1
             if sides >> side & 1 and 0 <= other[axis] < self._grid.shape[axis]:
-                neighbor = self._grid.get_tile_id(*other)
-                mapped = self._cache.get_open_patches(neighbor)
-                buffered = self._buffers.get(neighbor, _NO_SAMPLES).patches
-                if other_count := len(mapped) + len(buffered):
-                    tile_borders.mark_duplicates(patches, mapped, buffered, side)
-                    patch_count += len(patches) + other_count
-        self._charge_operations(patch_count * tile_borders.PATCH_OPERATIONS)
+                yield side, self._grid.get_tile_id(*other)
+
+    def _transfer_border_samples(self, groups: dict[int, Records]) -> Iterator[tuple[int, Records]]:
+        """Yield a frame's `groups`, with each sample in the adjacent tile that has it mapped."""
+        parts: dict[int, list[Records]] = {tile: [] for tile in groups}
+        for tile, samples in groups.items():
+            remaining = samples
+            for side, neighbor in self._list_neighbors(tile, samples):
+                if len(mapped := self._cache.get_open_patches(neighbor)):
+                    record_count = len(mapped) + len(remaining)
+                    self._charge_operations(record_count * tile_borders.PATCH_OPERATIONS)
+                    if count := tile_borders.transfer_samples(remaining, mapped, side):
+                        parts.setdefault(neighbor, []).append(remaining[:count])
+                        remaining = remaining[count:]
+            parts[tile].append(remaining)
+        for tile, arrays in parts.items():
+            yield tile, np.concatenate(arrays) if len(arrays) > 1 else arrays[0]
+
+    def _mark_border_duplicates(self, tile: int) -> None:
+        patches = self._buffers[tile].patches
+        for side, neighbor in self._list_neighbors(tile, patches):
+            mapped = self._cache.get_open_patches(neighbor)
+            buffered = self._buffers.get(neighbor, _NO_SAMPLES).patches
+            if other_count := len(mapped) + len(buffered):
+                tile_borders.mark_duplicates(patches, mapped, buffered, side)
+                self._charge_operations(
+                    (len(patches) + other_count) * tile_borders.PATCH_OPERATIONS
+                )
 
     def _build_coverage(self, entry: MappedTile) -> tuple[Shorts, NDArray[np.bool_]]:
         self._charge_operations(_COVERAGE_OPERATIONS + 14 * len(entry.patches))

@@ -56,6 +56,28 @@ def find_sides(patches: Records) -> int:
 
 
 @compile_kernel
+def transfer_samples(samples: Records, mapped: Records, side: int) -> int:
+    """Put the `samples` of surface that is `mapped` beyond `side` in its sites, and at the front.
+
+    Return their count.
+    """
+    indices, count, spare = np.full(_FACE_SHAPE, -1, np.int16), 0, samples[:1].copy()
+    for index in range(len(mapped)):
+        if _find_side(mapped[index]) == side ^ 1:
+            indices[_locate_on_face(mapped[index])] = index
+    for row, sample in enumerate(samples):
+        index = indices[_locate_on_face(sample)] if _find_side(sample) == side else -1
+        distance = sample["distance"] + (-CELL_UNITS if side & 1 else CELL_UNITS)
+        if index >= 0 and abs(distance - mapped[index]["distance"]) <= LAYER_TOLERANCE:
+            sample["key"], sample["distance"] = mapped[index]["key"], distance
+            spare[0] = sample
+            samples[row] = samples[count]
+            samples[count] = spare[0]
+            count += 1
+    return count
+
+
+@compile_kernel
 def mark_duplicates(patches: Records, mapped: Records, buffered: Records, side: int) -> None:
     """Vote against the `patches` that the tile beyond `side` has mapped, or has more samples of."""
     distances, counts = np.full(_FACE_SHAPE, ABSENT, np.int16), np.zeros(_FACE_SHAPE, np.int32)

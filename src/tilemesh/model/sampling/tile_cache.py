@@ -10,7 +10,7 @@ from tilemesh.model.field.cell_sets import (
 )
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.kernel import ChargeOperations, Records
-from tilemesh.model.sampling.mapped_tile import PATCH_DTYPE, MappedTile
+from tilemesh.model.sampling.mapped_tile import MOVED_OUT, PATCH_DTYPE, MappedTile
 from tilemesh.model.sampling.packing import pack_records, unpack_records
 
 _MAX_BYTES: Final = 162_000
@@ -59,7 +59,7 @@ class MappedTileCache:
         if (packed := self._packed_tiles.pop(tile, None)) is not None:
             self._packed_bytes -= packed.nbytes
             flags, entry.patches = unpack_records(
-                packed.data, CELL_COUNT, PATCH_DTYPE, self._charge_operations
+                packed.data, CELL_COUNT, np.uint8, PATCH_DTYPE, self._charge_operations
             )
             entry.cell_flags[:], entry.retraction_tick = flags, packed.retraction_tick
             entry.thin_cells = packed.thin_cells
@@ -93,6 +93,8 @@ class MappedTileCache:
         patches = entry.patches.copy()
         for name in ("miss_score", "drop_score"):  # Votes in favour are not worth their bytes.
             patches[name] = np.maximum(patches[name], 0)
+        if patches["weight"].max(initial=0) < MOVED_OUT:  # Nor are residuals that show no move.
+            patches["residual"] = patches["weight"] = 0
         data = pack_records(entry.cell_flags, patches, self._charge_operations)
         self._packed_tiles[tile] = packed = _PackedTile(
             data, entry.retraction_tick, entry.thin_cells

@@ -56,6 +56,8 @@ class TileSamples:
     """The tile's entry of the `CrossingLog`, which is needed again for another base."""
     open_patches: Records = field(default_factory=lambda: NO_PATCHES)
     """Unmapped floor beside a drop, which the scout would retract if it were mapped."""
+    replacement_keys: Records = field(default_factory=lambda: NO_PATCHES["key"])
+    """Those of `patches` that take the place of retracted ones, and must go into the delta."""
 
     @property
     def nbytes(self) -> int:

@@ -125,6 +125,7 @@ class Evidence:
         localizer = self._context.platform.localizer
         self._apply_pose_state()
         uncertainty_m = localizer.uncertainty_m if localizer and localizer.is_verified else 0.0
+        self._store.pose_error_m = uncertainty_m
         counts = self._store.add_frame(frame, observer, now)
         self._sample_counts["observed"] += counts.observed
         self._sample_counts["redundant"] += counts.redundant

@@ -1,0 +1,58 @@
+# Moved surface is found by mean residuals and steps, and replaced in one piece
+
+**Problem.** A sample on a mapped patch was discarded, whatever its distance, so a [slab that fell on a floor](../bugs/fallen-slab-counted-as-the-floor.md)
+stayed unmapped. A *cover vote* handled some moves over 0.22 m. The goal was 0.1 m, in flight.
+
+**Why a threshold cannot do it.** 0.1 m is 51 distance units. A scout's base view has steps of 48 units with hysteresis, so an unchanged floor has a
+residual of up to 42, the same over its whole plane. One frame adds about 16 units of pose and attitude noise, which its samples share. A slab of
+0.1 m therefore has a residual of 9 to 93, and the ranges overlap. Subtracting the tile's median fails when the slab covers half of the tile, and it
+turns the sawtooth of every gentle ramp into a move.
+
+**Design** (`model/sampling/moved_surface.py`). Each cached patch has two more bytes: a running mean residual and its weight. Samples that were
+buffered before the view arrived seed it, so a late read works the same way. An area starts at one of:
+
+1. a step of 38 units between two level pairs of patches of one mapped plane. Quantization and pose error cancel in it;
+2. a level neighbourhood that is off by 66 units plus the pose's error radius;
+3. a single patch with surface over 112 units in front of it, which was the cover vote's job.
+
+It grows by flood fill to the middle of the step. The delta retracts those patches and adds them again, so the format did not change.
+
+**What each part gained.** The rig is `testbed/missions/moved_surface.py`: three scouts with the field scenarios' sensor errors patrol a hall of
+16 x 12 m, at a random floor height. At 50 s two slabs fall and a part of the ceiling sags. The figure is the fraction of their faces that the tablet
+has past the middle of the move, for 0.1 m, as the mean of 36 faces in 12 seeds.
+
+| Version | After 30 s | After 60 s | Worst face | Patches retracted in the unchanged hall, of about 8,000 |
+|---|---|---|---|---|
+| Before (3 seeds; 6 unchanged) | 0.02 | 0.03 | 0.00 | 14 |
+| Residuals, steps and flood fill | 0.80 | 0.93 | 0.47 | 25 |
+| Flagged patches that are out of sight are replaced too | 0.88 | 0.98 | 0.72 | 32 |
+| Four frames instead of three | 0.86 | 0.98 | 0.72 | 13 |
+| The same once poses are declared exact, which enables rule 2 | 0.82 | 0.97 | 0.69 | 63 |
+| Rejected: an area's rim must be a step | 0.62 | 0.95 | 0.04 | 63 |
+| Rejected: that, only where the floor is behind the map | 0.79 | 0.93 | 0.00 | 63 |
+
+The rim test removed the one false area among 24 passes over gentle slopes in the model, but none in flight, and it lost whole slabs.
+
+**Wrong guesses.**
+
+- *Flags can be permanent.* An early seed on the wrong side of a step then flooded the whole floor, up to 245 patches for a slab of 64. Flags are now
+  recomputed from the means in every frame.
+- *The side with the larger residual has moved.* With a view that is 36 units high, the floor has −36 and the slab +15. The outer side now counts as
+  moved unless the inner one is beyond the view's error. The price: floor that sinks by 0.1 m can be drawn as a rise of its surroundings, by up to
+  0.1 m. Only the replica knows the exact old distance; letting it choose the side was not built.
+- *The mean residual is the best new distance.* It still holds frames from before the move, and put a ceiling that had sagged 0.1 m at 0.05 m. The
+  buffered samples give the distance now.
+- *Writing the true distance is enough.* If the view's code does not change, every later scout sees the same step and writes again. A replacement
+  therefore moves by at least one step of a view, which overstates 0.1 m by up to 0.08 m.
+
+**Three causes outside the filter.**
+
+- A slab in the next layer was joined with the floor's patch by training, and averaged with it. That was the case of 0.3 m that failed at one height.
+- A slab whose top lay in the next tile was dropped as that tile's duplicate. Samples now go to the tile that has their surface.
+- Replicas ordered a retraction and its new patch apart. Of two concurrent replacements, the second could remove the first and then be refused, which
+  leaves a hole; and old frames of a floor would be averaged into a newer slab. `model/field/replacements.py` applies both halves or neither. This was
+  found by reading, and has tests.
+
+**A marginal test.** Without the cover vote, a slope of 40% lost 22% of its area to a camera in its own plane, and the test allows 10%. Over 14 seeds
+the old code failed 3 (once keeping only 26%) and the new code 2. The cause was older: a slope that is estimated from a view's steps is off by about
+0.15, so an edge-on view did not count as one. Allowing for that error keeps at least 93% in all 14.
