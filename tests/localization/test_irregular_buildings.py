@@ -13,6 +13,9 @@ from tilemesh.localization.scan_matching import Reference
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.uncertainty import find_unconstrained_axis
 
 
 def explore_building(directory, name, *overrides):
@@ -69,3 +72,16 @@ def test_uncertainty_on_the_tablet_covers_the_error_in_a_bend(tmp_path):
     shown_m, is_covered = explore_building(tmp_path, "bend_40_m", *DRIFT)
     assert np.concatenate(is_covered).mean() > 0.9
     assert np.median(shown_m) < 0.8
+
+
+def test_tablet_names_the_axis_that_no_wall_of_a_corridor_faces(tmp_path):
+    simulate(create_world(tmp_path, "straight_corridor", "duration_s=30"), tmp_path / "run")
+    tablet_map = TabletMap(find_tablet_directory(tmp_path / "run"))
+    grid, snapshot = tablet_map.grid, tablet_map.archive.read_snapshot()
+    axes = {}
+    for tile in snapshot.views:
+        if tablet_map.get_geometry(snapshot.views[tile]).evidence_m2 > 10:
+            axis = find_unconstrained_axis(grid, snapshot, tile, tablet_map.get_geometry)
+            axes.setdefault(grid.get_tile_index(tile)[0], set()).add(axis)
+    assert axes[min(axes)] == {None}
+    assert axes[4] == axes[5] == {"x"}

@@ -53,8 +53,9 @@ def test_scout_keeps_its_samples_while_a_collapse_may_explain_its_conflicts(star
     localizer.is_lost = True
     verifier = localizer._start_verification(start_s, -math.inf)
     verifier._search_s = math.inf
+    write_count = len(list_write_times(swarm, swarm.scout_ids[0]))
     swarm.run_for(40)
-    assert get_last_write_time(swarm, swarm.scout_ids[0]) <= start_s
+    assert len(list_write_times(swarm, swarm.scout_ids[0])) == write_count
     assert scout.get_status()["samples"]["buffered"] > scout.get_status()["samples"]["shed"] == 0
     verifier._search_s = 0
     swarm.run_for(20)

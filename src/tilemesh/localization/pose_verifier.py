@@ -21,6 +21,8 @@ from tilemesh.protocol.geometry import TileGrid
 
 _SEARCH_INTERVAL_S: Final = 1.4
 _MIN_TURN_RAD: Final = math.radians(2.5)
+_FAR_SHIFT_M, _FAR_CONFIRMATION_S = 1.0, 7.0
+"""So far away, the next bay of the building may fit, until the scout has flown on."""
 _MAX_VIEW_BYTES: Final = 40_000
 _TILE_COUNT, _EARLIER_TILE_COUNT = 9, 4
 """Those with the most points on walls."""
@@ -127,6 +129,9 @@ class PoseVerifier:
             return None
         if not (self._candidate and relocalization.is_same_pose(shift, self._candidate[1])):
             self._candidate = frame_s, shift
+        is_far = math.hypot(*shift.translation) > _FAR_SHIFT_M
+        if is_far and frame_s < self._candidate[0] + _FAR_CONFIRMATION_S:
+            return None
         later_points = points[points["seen_s"] > np.float32(self._candidate[0])]
         is_confirmed = relocalization.confirm_pose(reference, later_points, shift)
         return Match(shift, is_moved=True) if is_confirmed else None

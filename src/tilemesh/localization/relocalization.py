@@ -119,6 +119,7 @@ def _is_supported(fit: Fit) -> bool:
     return (
         min(fit.weak_support, fit.vertical_support) >= _MIN_SUPPORT
         and fit.yaw_support_m2 >= _MIN_YAW_SUPPORT_M2
+        and fit.slab_conflict_count <= fit.vertical_support
         and fit.inlier_span_s >= _MIN_SPAN_S
         and fit.conflict_count <= _MAX_CONFLICT_FRACTION * fit.inlier_count
         and fit.weak_conflict_count <= _MAX_WEAK_CONFLICT_FRACTION * fit.weak_support

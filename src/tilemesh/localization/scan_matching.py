@@ -63,7 +63,7 @@ class PoseShift(NamedTuple):
 
 
 class Fit(NamedTuple):
-    """Counts are of the points on walls. A support is an information, in units of one point."""
+    """Counts are of points on walls by default. A support is an information, in units of one point."""
 
     shift: PoseShift
     inlier_count: int
@@ -73,6 +73,7 @@ class Fit(NamedTuple):
     weak_support: float
     weak_conflict_count: float
     vertical_support: float
+    slab_conflict_count: int
     yaw_support_m2: float
     inlier_span_s: float
     """From the first frame with an inlier to the last."""
@@ -135,6 +136,7 @@ class Reference:
             1 / variances[1] - _DAMPING,
             float(weights @ (turned[:, :2] @ axes[:, 1]) ** 2),
             1 / covariance[2, 2] - _DAMPING,
+            int((is_conflict & ~is_wall & points["is_structure"]).sum()),
             1 / covariance[3, 3] - _DAMPING,
             float(np.ptp(times_s)) if len(times_s) else 0.0,
         )

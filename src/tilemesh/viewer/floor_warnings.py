@@ -88,8 +88,9 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         warnings.append(f"Scouts that have lost their position and are not mapping: {lost_count}.")
     uncertainty_m = compute_floor_uncertainty(tablet_map.grid, snapshot, floor)
     if uncertainty_m > BASE_UNCERTAINTY_M:
+        condition = ", if the odometry is as declared"
         effect = " That can also cause a false change." if changes else ""
-        warnings.append(f"Positions may be off by up to {uncertainty_m:g} m.{effect}")
+        warnings.append(f"Positions may be off by up to {uncertainty_m:g} m{condition}.{effect}")
     states = [trust.states[tile] for tile in tiles]
     if stale_count := states.count(Freshness.STALE) + states.count(Freshness.UNAVAILABLE):
         warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")

@@ -2,7 +2,7 @@
 
 import struct
 from collections.abc import Callable
-from typing import Annotated, Any, Final
+from typing import Annotated, Any, Final, Literal
 
 import numpy as np
 from fastapi import APIRouter, Depends, HTTPException, Query, Response
@@ -16,6 +16,7 @@ from tilemesh.viewer.api.dependencies import ApiModel, GuardDependency, MapDepen
 from tilemesh.viewer.atlas import TexturedMesh, bake_atlas
 from tilemesh.viewer.floor_photo import render_tile_photo
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.uncertainty import find_unconstrained_axis
 
 MAX_BATCH_TILE_COUNT: Final = 64
 _BINARY: Final = "application/octet-stream"
@@ -42,6 +43,8 @@ class Tile(ApiModel):
     """Time since the view arrived."""
     evidence_m2: float
     """The area of surface that drones have observed in the tile."""
+    unconstrained_axis: Literal["x", "y", "xy"] | None
+    """No surface nearby faces it, so along it the tile's position rests on odometry alone."""
     cells: list[list[list[int]]]
     """Indexed [x][y][z]. 0: unknown; 1: free; 2: occupied."""
 
@@ -76,6 +79,9 @@ def get_tile(
         received_s=view.t if view else None,
         age_s=snapshot.t - view.t if view else None,
         evidence_m2=geometry.evidence_m2 if geometry else 0,
+        unconstrained_axis=find_unconstrained_axis(
+            tablet_map.grid, snapshot, tile, tablet_map.get_geometry
+        ),
         cells=(geometry.cells if geometry else np.zeros(TILE_CELLS, int)).tolist(),
     )
 

@@ -86,7 +86,8 @@ function createTileCard(tile) {
     "Scout nearby": observedS === null ? null : observedText,
     Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
     "Space seen": formatShare(cells.filter(Boolean).length / cells.length),
-    Accuracy: uncertaintyM ? `±${uncertaintyM} m` : null,
+    Accuracy: uncertaintyM ? `±${uncertaintyM} m, if the odometry is as declared` : null,
+    "Odometry only": tile.unconstrained_axis && `No wall fixes ${tile.unconstrained_axis}`,
     Detail: QUALITY_LABELS[tile.quality] ?? null,
   });
   const title = `Tile ${tile.tile}: ${stateName}`;
