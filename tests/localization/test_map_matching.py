@@ -7,6 +7,7 @@ import pytest
 from testbed.localization.flights import DRIFT, build_flight_world
 from testbed.localization.map_matches import MappedWorld
 from testbed.localization.planned_flights import create_world
+from testbed.nodes.swarm import build_small_world
 
 NOISE = "sensor.attitude_noise_deg=0.5", "sensor.outliers=0.005"
 
@@ -66,3 +67,11 @@ def test_parallel_walls_verify_no_pose(tmp_path):
     node_id = mapped.scout_ids[-4]
     for offset_m in [(0, 0, 0), (1.5, 0, 0)]:
         assert mapped.fly_scout(node_id, "restart", 20, offset_m, timeout_s=10).delay_s == math.inf
+
+
+def test_sensor_of_8_x_8_pixels_verifies_right_poses_only():
+    mapped = MappedWorld(
+        build_small_world("sensor.width=8", "sensor.height=8", "duration_s=80"), 40
+    )
+    assert count_verified(list_outcomes(mapped, "restart")) >= 3
+    count_verified(list_outcomes(mapped, "restart", (1.2, 0, 0)))

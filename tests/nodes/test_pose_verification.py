@@ -91,7 +91,7 @@ def test_restarted_scout_finds_its_restored_pose_in_the_shared_map(start_swarm, 
     assert not [r for r in records if r["node"] == name and 35 < r["first_seen_s"] < 49.5]
 
 
-@pytest.mark.parametrize("sensor", [FULL_SENSOR, ()])
+@pytest.mark.parametrize("sensor", [FULL_SENSOR, (), (*FULL_SENSOR, "merge.base=blank")])
 def test_restarted_scout_writes_without_the_tablet(start_swarm, sensor):
     fault = '{kind = "destroy", target = "tablet", at_s = 9}'
     swarm = start_swarm(*sensor, "duration_s=60", f"faults=[{fault}]")

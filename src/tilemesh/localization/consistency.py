@@ -73,6 +73,19 @@ def compare_view(
     )
 
 
+def add_block_points(
+    points: Records, count: int, blocks: Records, camera: Doubles, rotation: Doubles, now: float
+) -> int:
+    """Like `add_points`, for the centres of `coarse_points` blocks, which only a match uses."""
+    added, normals = np.zeros(len(blocks), POINT_DTYPE), blocks["normal"] @ rotation.T
+    added["position"] = camera + blocks["center"] @ rotation.T
+    added["normal"] = np.rint(NORMAL_SCALE * normals)
+    added["direction"] = [classify_normal(tuple(normal)) for normal in normals.tolist()]
+    added["seen_s"], added["is_trusted"] = now, True
+    points[(count + np.arange(len(added))) % len(points)] = added
+    return count + len(added)
+
+
 def find_unconstrained_azimuth(points: Records) -> float | None:
     """Return the horizontal direction, modulo pi, along which all surfaces of `points` run."""
     normals = points["normal"][points["direction"] >= 0, :2] / NORMAL_SCALE

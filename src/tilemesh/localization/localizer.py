@@ -12,6 +12,7 @@ from typing import Any, Final, Literal
 import numpy as np
 
 from tilemesh.localization import (
+    coarse_points,
     consistency,
     drift_estimator,
     landmarks,
@@ -289,7 +290,7 @@ class Localizer:
         if not (self._verifier and self.is_only_restarted):
             return
         points = self._select_points()
-        floors = points[(points["direction"] == _UP_DIRECTION) & points["is_structure"]]
+        floors = points[points["direction"] == _UP_DIRECTION]
         heights_m = floors["position"][:, 2]
         heights_m[:] = self._levels_m[np.abs(heights_m[:, None] - self._levels_m).argmin(axis=1)]
         if match := self._verifier.match_peer_points(points, np.concatenate([peer_points, floors])):
@@ -361,6 +362,12 @@ class Localizer:
             self.uncertainty_m,
             now,
         )
+        if image.depth.size <= coarse_points.MAX_PIXEL_COUNT:
+            self._charge_operations(coarse_points.PIXEL_OPERATIONS * image.depth.size)
+            blocks = coarse_points.extract_blocks(image)
+            self._point_count = consistency.add_block_points(
+                self._points, self._point_count, blocks, camera, rotation, now
+            )
         self._charge_operations(
             planes.PIXEL_OPERATIONS * min(frame.depth.size, planes.MAX_PIXEL_COUNT)
             + pose_filter.UPDATE_OPERATIONS * (1 + 2 * len(found))

@@ -180,7 +180,7 @@ def _search_rise(points: Records, patches: Floats) -> float:
     votes = np.ones(len(rises_m))  # A product, since a fallen slab moves one direction only.
     for direction in (4, 5):
         heights_m = np.sort(patches[patches[:, DIRECTION_COLUMN] == direction, 2])
-        is_selected = (points["direction"] == direction) & points["is_structure"]
+        is_selected = points["direction"] == direction
         shifted_m = points["position"][is_selected, 2][:, None] + rises_m
         low, high = np.searchsorted(heights_m, [shifted_m - 0.1, shifted_m + 0.1])
         votes *= np.sqrt((high - low).sum(axis=0))

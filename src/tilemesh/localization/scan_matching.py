@@ -35,6 +35,9 @@ WIDE_GATES_M: Final = (0.6, 0.45, 0.3, 0.2, 0.15)
 NARROW_GATES_M: Final = (0.12, 0.12, 0.15)
 """With wide gates, an unmapped step of a staircase draws the fit to the next step."""
 _MAX_LATERAL_M: Final = 0.4
+_COARSE_SLAB_FACTOR: Final = 3.5
+"""Of that distance. A sensor that finds hardly any planes maps a slab only here and there."""
+_MAX_COARSE_STRUCTURE_FRACTION: Final = 0.1
 _CONFLICT_GAPS_M: Final = 0.3, 1.0
 """A point this far behind a patch contradicts it. A farther one is other surface."""
 _DAMPING: Final = 0.3
@@ -107,10 +110,12 @@ class Reference:
     ) -> Fit:
         """Refine `shift`, and count the evidence for and against the result."""
         positions, normals = points["position"].astype(float), points["normal"] / NORMAL_SCALE
+        is_coarse = points["is_structure"].sum() < _MAX_COARSE_STRUCTURE_FRACTION * len(points)
+        slab_factor = _COARSE_SLAB_FACTOR if is_coarse else 1.0
         for gate_m in gates_m:
             moved = shift.transform_points(positions)
             turned = normals @ compute_yaw_rotation(shift.yaw_rad).T
-            residuals_m = _measure_residuals(moved, turned, self.patches)
+            residuals_m = _measure_residuals(moved, turned, self.patches, slab_factor)
             is_inlier = np.abs(residuals_m) < gate_m
             x, y, _ = (moved - shift.pivot - shift.translation).T
             jacobian = np.column_stack([turned, x * turned[:, 1] - y * turned[:, 0]])[is_inlier]
@@ -160,7 +165,9 @@ def locate_cells(
 
 
 @compile_kernel
-def _measure_residuals(positions: Doubles, normals: Doubles, patches: Floats) -> Doubles:
+def _measure_residuals(
+    positions: Doubles, normals: Doubles, patches: Floats, slab_factor: float
+) -> Doubles:
     """Return how far along its normal each point's nearest patch lies, or inf if it has none."""
     residuals_m = np.full(len(positions), np.inf)
     radius_m, xs = _CONFLICT_GAPS_M[1] + _MAX_LATERAL_M, patches[:, 0].copy()
@@ -178,6 +185,7 @@ def _measure_residuals(positions: Doubles, normals: Doubles, patches: Floats) ->
             residual_m = normal[0] * x + normal[1] * y + normal[2] * z
             x, y = x - residual_m * normal[0], y - residual_m * normal[1]
             z, lateral_m = z - residual_m * normal[2], math.hypot(x, y)
+            lateral_m /= slab_factor if direction >= 4 else 1
             is_beside = lateral_m > _MAX_LATERAL_M or abs(z) > patch[REACH_COLUMN]
             cost = abs(residual_m) + lateral_m + abs(z) / 2
             if not is_beside and abs(residual_m) < _CONFLICT_GAPS_M[1] and cost < min_cost:

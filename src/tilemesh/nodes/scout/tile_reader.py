@@ -7,6 +7,7 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.view_cache import ViewCache, record_read
 from tilemesh.protocol.messages import Quality, ReadReply, ReadRequest
+from tilemesh.protocol.pose_error import PoseState
 
 _VERSION_ENTRY_BYTES: Final = 70
 
@@ -47,12 +48,17 @@ class TileReader:
         return ReadRequest(
             self._request_id,
             tile,
-            self._quality,
+            self._select_quality(),
             self._versions.get(tile, 0),
             self._directory.get_tile_route(tile).min_index,
             self._bases.get_name(tile),
             write_priority,
         )
+
+    def _select_quality(self) -> Quality:
+        """An unverified pose needs surface to match, even if deltas have blank bases."""
+        is_verified = self._context.platform.pose_state is PoseState.VERIFIED
+        return self._quality if is_verified else max(self._quality, Quality.GEOMETRY)
 
     def accept_reply(self, reply: ReadReply) -> TileView | None:
         """Decode, record and cache the view; return None if it is older or cannot be decoded."""
