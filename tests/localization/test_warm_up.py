@@ -4,7 +4,7 @@ import sys
 SCRIPT = """
 from numba.core.dispatcher import Dispatcher
 from testbed.localization.flights import DRIFT
-from testbed.localization.scouts import build_flight_world, displace_scout, fly_scouts
+from testbed.localization.flights import build_flight_world, displace_scout, fly_scouts
 from tilemesh.localization.warm_up import load_localization_kernels
 
 world = build_flight_world(*DRIFT, "duration_s=40")

@@ -53,9 +53,9 @@ def test_scout_keeps_its_samples_while_a_collapse_may_explain_its_conflicts(star
     localizer.is_lost = True
     verifier = localizer._start_verification(start_s, -math.inf)
     verifier._search_s = math.inf
-    write_count = len(list_write_times(swarm, swarm.scout_ids[0]))
     swarm.run_for(40)
-    assert len(list_write_times(swarm, swarm.scout_ids[0])) == write_count
+    # A delta that the chip was fitting at `start_s` is dated when that work ends.
+    assert get_last_write_time(swarm, swarm.scout_ids[0]) < start_s + 0.05
     assert scout.get_status()["samples"]["buffered"] > scout.get_status()["samples"]["shed"] == 0
     verifier._search_s = 0
     swarm.run_for(20)

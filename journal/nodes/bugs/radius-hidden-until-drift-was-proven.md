@@ -28,3 +28,6 @@ send reports too. After a wipe with no scout left, the radii stay. On two seeds,
 
 **Tests.** `test_radius_shows_before_drift_is_proven`, `test_radii_outlast_a_wipe_if_no_delta_states_the_drift` and
 `tests/nodes/test_drift_verdict.py`, which has the expected failure.
+
+**Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
+`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.

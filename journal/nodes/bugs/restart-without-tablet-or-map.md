@@ -8,3 +8,6 @@
 13 s let 40 of 48 lost scouts write with wrong poses. We chose safety, and the scout keeps its samples until it reaches mapped space.
 
 **Test** (expected failure): `test_sound_scouts_that_restart_in_unmapped_space_write` in `tests/nodes/test_pose_false_alarms.py`.
+
+**Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
+`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.

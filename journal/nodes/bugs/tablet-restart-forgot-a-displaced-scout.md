@@ -9,3 +9,6 @@
 **Cost.** A few bytes for each status.
 
 **Test.** `test_tablet_does_not_clear_a_displaced_scout` in `tests/nodes/test_pose_false_alarms.py`, which failed before.
+
+**Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
+`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.

@@ -66,7 +66,7 @@ class PoseShift(NamedTuple):
 
 
 class Fit(NamedTuple):
-    """Counts are of points on walls by default. A support is an information, in units of one point."""
+    """Plain counts are of points on walls. A support is an information, in units of one point."""
 
     shift: PoseShift
     inlier_count: int
