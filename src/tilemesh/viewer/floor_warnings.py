@@ -69,7 +69,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     elif snapshot.is_fetching_markers:
         warnings.append("The tablet has restarted, and markers may still be missing.")
     elif snapshot.has_stale_markers:
-        warnings.append("The tablet is out of contact, so other tablets' markers may be missing.")
+        warnings.append("Recent markers of other tablets may be missing.")
     if floor.index in trust.unheard_floors:
         warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
     warnings += (_describe_change(tablet_map, snapshot, c) for c in changes[:_MAX_CHANGE_COUNT])
