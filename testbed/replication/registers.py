@@ -29,7 +29,7 @@ from tilemesh.viewer.annotations import AnnotationStore, DeletedMarkerError
 TABLET_IDS = (0, 2000)
 _STEP_S = 0.5
 _FAULT_WEIGHTS = {"crash": 1, "wipe": 2, "rollback": 1, "destroy": 1, "tablet": 2, "spare": 1}
-_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 1, "backup": 1}
+_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 3, "backup": 1}
 
 
 class _Plan(MissionPlan, frozen=True):

@@ -1,6 +1,7 @@
 """Saved writes reach every complete read, while holders and tablets fail."""
 
 import math
+from collections import Counter
 
 import pytest
 
@@ -12,6 +13,7 @@ from tilemesh.replication.registers.membership import (
     create_initial_configurations,
     select_holders,
 )
+from tilemesh.replication.registers.messages import Configuration, HolderAnnouncement
 from tilemesh.replication.registers.session import Session
 from tilemesh.replication.registers.writes import Write
 from tilemesh.viewer.annotations import AnnotationStore
@@ -33,10 +35,11 @@ def has_read(cluster):
     return cluster.tablets[0].client.state.read_at > -math.inf
 
 
-@pytest.mark.parametrize("seed", range(8))
-def test_no_saved_text_is_lost_and_no_replaced_text_returns(seed):
-    counts = run_random_mission(seed)
-    assert all(counts[name] for name in ("saved", "epochs", "wipe", "crash"))
+@pytest.mark.parametrize("first_seed", [0, 4])
+def test_no_saved_text_is_lost_and_no_replaced_text_returns(first_seed):
+    counts = sum(map(run_random_mission, range(first_seed, first_seed + 4)), Counter())
+    events = "saved", "conflicts", "epochs", "crash", "wipe", "rollback", "destroy"
+    assert all(counts[event] for event in events)
 
 
 MUTATIONS = {
@@ -105,6 +108,37 @@ def test_wiped_tablets_find_the_holders_after_all_first_ones_are_destroyed():
     cluster.run_for(30)
     assert has_read(cluster)
     assert list_markers(cluster) == [("trapped", True)]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_five_replicas_outlast_a_crash_and_two_destructions_within_18_s(seed):
+    cluster = Cluster(seed, replica_count=5, loss=0.05)
+    cluster.run_for(45 + seed)
+    del cluster.holders[2], cluster.holders[3]
+    cluster.run_for(18)
+    del cluster.holders[5]
+    cluster.start_holder(2, cluster.databases[2])
+    add_marker(cluster, "trapped")
+    cluster.run_for(40)
+    assert list_markers(cluster, 1) == [("trapped", True)]
+    assert get_members(cluster) == (1, 2, 4)
+
+
+def test_reply_from_before_a_holders_installation_completes_no_read():
+    cluster = Cluster(1, loss=0)
+    cluster.run_for(20)
+    add_marker(cluster, "trapped")
+    cluster.run_for(20)
+    cluster.restart_tablet(0)
+    cluster.isolated_ids = {*get_members(cluster), 2000}
+    reader, members = cluster.tablets[0].client, (8, 9, 10)
+    reader._selected_ids = members
+    cluster.run_for(2)
+    announcement = HolderAnnouncement((Configuration(1, members),))
+    reader.handle_message(cluster.now, members[0], announcement)
+    reader.poll(cluster.now)
+    assert all(reader._sessions[node_id].is_verified for node_id in members)
+    assert not has_read(cluster)
 
 
 def test_corrupt_record_is_restored_and_its_holder_does_not_vote_meanwhile():

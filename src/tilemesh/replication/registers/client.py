@@ -9,7 +9,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.registers.membership import (
     Candidate,
     create_initial_configurations,
-    is_large_enough,
+    is_useful_size,
     join_configurations,
     select_holders,
 )
@@ -30,10 +30,11 @@ _RETRY_INTERVAL_S: Final = 1.5
 _DERIVED_PAGE_INTERVAL_S: Final = 1.0
 """Between pages without operator state, which share the tablet's radio with the feed."""
 _MAX_FETCH_COUNT: Final = 16
-_SELECTION_INTERVAL_S: Final = 5.0
+_SELECTION_INTERVAL_S: Final = 1.0
 _MEMBER_DISCOUNT: Final = 2.0
 """In hops. A replica replaces a working holder only if it is nearer by more than this."""
 _FAILURE_MEMORY_S: Final = 60.0
+"""How long a failed replica is asked, and not selected unless it answers."""
 _MAX_EPOCH: Final = 2**32 - 1
 
 
@@ -73,7 +74,10 @@ class RegisterClient:
         self._sessions: dict[int, Session] = {}
         self._selected_ids: tuple[int, ...] = ()
         """The preferred members. Each is brought up to date before it is proposed."""
+        self._failed_ids: set[int] = set()
         self._selection_at = now
+        self._probe_at = math.inf
+        """Before a proposal, each session sends a request after this time."""
 
     def merge_writes(self, writes: Mapping[bytes, Write]) -> None:
         """`writes` is by id."""
@@ -106,8 +110,11 @@ class RegisterClient:
     def poll(self, now: float) -> None:
         self._update_sessions()
         self._update_state(now)
-        self._reconfigure(now)
-        for node_id in sorted(self._list_polled_ids()):
+        if len(self.configurations) > 1:
+            self._install_proposal(now)
+        else:
+            self._propose_members(now)
+        for node_id in sorted(self._list_polled_ids() | self._failed_ids):
             self._poll_session(now, node_id)
 
     def is_transferring(self, now: float) -> bool:
@@ -142,7 +149,14 @@ class RegisterClient:
     def _select_sessions(
         self, now: float, predicate: Callable[[Session], bool]
     ) -> dict[int, Session]:
-        return {n: s for n, s in self._sessions.items() if s.has_lease(now) and predicate(s)}
+        """A reply from before the installation may precede the holders' catch-up."""
+        return {
+            node_id: session
+            for node_id, session in self._sessions.items()
+            if session.has_lease(now)
+            and session.has_installed(self.configurations[0])
+            and predicate(session)
+        }
 
     def _has_quorum(
         self, now: float, sessions: Mapping[int, Session], configurations: Configurations
@@ -178,19 +192,21 @@ class RegisterClient:
         read_at = max(self.state.read_at, self._find_read_time(now, sessions))
         self.state = ClientState(writes, saved_ids, read_at)
 
-    def _reconfigure(self, now: float) -> None:
-        """Install the last proposal, or propose the preferred members once they are ready."""
+    def _install_proposal(self, now: float) -> None:
+        """Install the last proposal once its members have what all active ones held."""
         target = self.configurations[-1]
-        if len(self.configurations) > 1:
-            readers = self._select_sessions(
-                now, lambda s: _is_read(s) and bool(s.reply and target in s.reply.configurations)
-            )
-            writers = {n: session for n, session in readers.items() if self._holds_all(session)}
-            if self._has_quorum(now, readers, self.configurations) and self._has_quorum(
-                now, writers, (target,)
-            ):
-                self._join_configurations((target,))
-            return
+        readers = self._select_sessions(
+            now, lambda s: _is_read(s) and bool(s.reply and target in s.reply.configurations)
+        )
+        writers = {n: session for n, session in readers.items() if self._holds_all(session)}
+        if self._has_quorum(now, readers, self.configurations) and self._has_quorum(
+            now, writers, (target,)
+        ):
+            self._join_configurations((target,))
+
+    def _propose_members(self, now: float) -> None:
+        """Propose the preferred members once they are ready, or else the surviving ones."""
+        (target,) = self.configurations
         can_propose = now - self.full_read_at < LEASE_S and target.epoch < _MAX_EPOCH
         if can_propose and now >= self._selection_at:
             self._selection_at = now + _SELECTION_INTERVAL_S
@@ -198,9 +214,23 @@ class RegisterClient:
         ready_sessions = self._select_sessions(
             now, lambda s: s.is_verified and s.can_store and self._holds_all(s)
         )
-        selected_ids = self._selected_ids
-        if selected_ids not in ((), target.members) and ready_sessions.keys() >= set(selected_ids):
-            self._join_configurations((target, Configuration(target.epoch + 1, selected_ids)))
+        survivors = (Candidate(n, 0, 0) for n in target.members if n not in self._failed_ids)
+        options = [select_holders(self._plan, survivors)] if self._failed_ids else []
+        if ready_sessions.keys() >= set(self._selected_ids):
+            options.insert(0, self._selected_ids)
+        members = next((m for m in options if is_useful_size(m, target.members)), target.members)
+        if not can_propose or members == target.members:
+            self._probe_at = math.inf
+            return
+        # A proposal cannot be withdrawn, so all its members must be known to work just now.
+        if not now - POLL_INTERVAL_S < self._probe_at <= now:
+            self._probe_at = now
+        probed = self._select_sessions(
+            now, lambda s: s.is_verified and s.confirmed_at >= self._probe_at
+        )
+        if probed.keys() >= set(members) and self.full_read_at >= self._probe_at:
+            self._join_configurations((target, Configuration(target.epoch + 1, members)))
+            self._probe_at = math.inf
 
     def _select_members(self, now: float, members: tuple[int, ...]) -> None:
         """Only the first tablet moves working holders, since two would undo each other's moves."""
@@ -208,32 +238,27 @@ class RegisterClient:
         self._sessions = {
             node_id: session
             for node_id, session in self._sessions.items()
-            if node_id in polled_ids or now - session.progress_at < _FAILURE_MEMORY_S
+            if node_id in polled_ids or now - session.working_at < _FAILURE_MEMORY_S
         }
-        failed_ids = {n for n, s in self._sessions.items() if s.has_failed(now)}
+        self._failed_ids = {n for n, s in self._sessions.items() if s.has_failed(now)}
         candidates = {c.node_id: c for c in self._list_candidates()}
-        is_first_tablet = self._node_id == self._plan.tablet_ids[0]
         for node_id in polled_ids:
             candidate = candidates.get(node_id, Candidate(node_id, 0, math.inf))
             candidates[node_id] = candidate._replace(cost=candidate.cost - _MEMBER_DISCOUNT)
-        if not is_first_tablet:
+        if self._node_id != self._plan.tablet_ids[0]:
             candidates |= {n: Candidate(n, -n, -math.inf) for n in members}
-        selected_ids = select_holders(
-            self._plan, (c for c in candidates.values() if c.node_id not in failed_ids)
+        self._selected_ids = select_holders(
+            self._plan, (c for c in candidates.values() if c.node_id not in self._failed_ids)
         )
-        self._selected_ids = selected_ids if is_large_enough(selected_ids, members) else ()
-        for node_id in set(self._selected_ids) - polled_ids:
-            if session := self._sessions.get(node_id):
-                session.progress_at = now
 
     def _poll_session(self, now: float, node_id: int) -> None:
         session = self._sessions.setdefault(node_id, Session(now))
         if session.request is None and (request := self._create_request(now, session)):
             session.request, session.requested_at = request, now
-            session.retry_at, session.retry_count = now, 0
+            session.retry_at = now
         if session.request and now >= session.retry_at:
-            session.retry_count += 1
-            session.retry_at = now + min(_RETRY_INTERVAL_S * session.retry_count, POLL_INTERVAL_S)
+            interval_s = POLL_INTERVAL_S if session.has_failed(now) else _RETRY_INTERVAL_S
+            session.retry_at = now + interval_s
             self._send_request(now, node_id, session.request)
 
     def _create_empty_request(self) -> RegisterRequest:
@@ -260,6 +285,7 @@ class RegisterClient:
             is_verified or reply.configurations != self.configurations
         )
         is_due = idle_s >= POLL_INTERVAL_S or not session.is_listed or has_updates
+        is_due |= session.requested_at < self._probe_at <= now
         if not (is_due or sequences or missing_ids):
             return None
         self._request_id += 1

@@ -59,6 +59,7 @@ def select_holders(plan: MissionPlan, candidates: Iterable[Candidate]) -> tuple[
     return tuple(sorted(local_ids + remote_ids))
 
 
-def is_large_enough(members: tuple[int, ...], current_members: tuple[int, ...]) -> bool:
-    """Without spare replicas a configuration shrinks, while it still tolerates one failure."""
-    return len(members) >= min(_MIN_HOLDER_COUNT, len(current_members))
+def is_useful_size(members: tuple[int, ...], current_members: tuple[int, ...]) -> bool:
+    """An even count tolerates no more failures than the odd one below it."""
+    count = len(members)
+    return count == len(current_members) or (count >= _MIN_HOLDER_COUNT and count % 2 == 1)

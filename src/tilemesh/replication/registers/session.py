@@ -5,21 +5,25 @@ from collections.abc import Set
 from dataclasses import dataclass, field
 from typing import Final
 
-from tilemesh.replication.registers.messages import LEASE_S, RegisterReply, RegisterRequest
+from tilemesh.replication.registers.messages import (
+    LEASE_S,
+    Configuration,
+    RegisterReply,
+    RegisterRequest,
+)
 
-_FAILURE_TIMEOUT_S: Final = 20.0
+_FAILURE_TIMEOUT_S: Final = 8.0
 
 
 @dataclass
 class Session:
-    progress_at: float
+    working_at: float
     """When it was created, or the holder last answered and could store."""
     request: RegisterRequest | None = None
     """Is repeated unchanged until its reply arrives."""
     requested_at: float = -math.inf
     """When the latest request was first sent."""
     retry_at: float = -math.inf
-    retry_count: int = 0
     reply: RegisterReply | None = None
     confirmed_at: float = -math.inf
     """`requested_at` of the request that `reply` answers."""
@@ -43,11 +47,16 @@ class Session:
     def can_store(self) -> bool:
         return self.reply is not None and self.reply.can_store
 
+    def has_installed(self, installed: Configuration) -> bool:
+        """Return whether the holder knew at its last reply that `installed` was installed."""
+        return self.reply is not None and self.reply.configurations[0] == installed
+
     def has_lease(self, now: float) -> bool:
         return now - self.confirmed_at < LEASE_S
 
     def has_failed(self, now: float) -> bool:
-        return now - self.progress_at > _FAILURE_TIMEOUT_S
+        is_silent = self.request is not None and now - self.requested_at > _FAILURE_TIMEOUT_S
+        return is_silent or (self.reply is not None and not self.reply.can_store)
 
     def record_reply(self, now: float, reply: RegisterReply) -> None:
         if self.reply is None or reply.incarnation != self.reply.incarnation:
@@ -56,7 +65,7 @@ class Session:
             self.held_ids.update(write.compute_id() for write in self.request.writes)
         self.request, self.reply, self.confirmed_at = None, reply, self.requested_at
         if reply.can_store:
-            self.progress_at = now
+            self.working_at = now
         for sequence, write_id in reply.entries:
             self.cursor, self.unknown_ids[sequence] = sequence, write_id
             self.held_ids.add(write_id)
