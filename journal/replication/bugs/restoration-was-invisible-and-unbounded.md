@@ -24,3 +24,10 @@ unanswered attempts. It starts again from nothing, which the outcome records mak
 
 I expected to raise the minimum memory by one replay. It was not needed: with eight replicas at the minimum of 737 kB, the fullest used
 694 kB, since the caches shrink to make room.
+
+## The audit took an inherited delta for a wrong version
+
+A recovery search then failed the audit with no fault in the product. The survivor held a delta as an uncommitted entry, which its recovery
+committed as the eighth. The other side had appended the same delta again, and acknowledged it as the ninth. The audit allowed a new
+version only for a restored delta. It now also allows one if a superseded log has that delta at the acknowledged version, and the current
+log applies it.

@@ -61,3 +61,10 @@ in-sync disk is old, where a short log would reuse versions.
 The mean time is 60 s before and 59 s after. The mean air is 4% higher, over missions that ended 2% later, which six runs cannot tell
 from noise. The wait for the spread now counts as acknowledgement latency, where it used to precede
 the submission.
+
+The duplex, simulated, seed 1, with two scouts:
+
+| Replicas | First view on the tablet before, s | After | First acknowledgement before, s | After |
+|---|---|---|---|---|
+| 3 | 18 | 10 | 17 | 9 |
+| 4 | 36 | 11 | 36 | 29 |

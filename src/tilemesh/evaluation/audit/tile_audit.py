@@ -210,13 +210,22 @@ class TileAudit:
                 yield 4, f"{_describe_delta(ack)} was acknowledged on a base {age} versions old"
         is_match = version == remove_epoch(ack.version) and self._list_replays(ack.version)
         is_superseded = get_epoch(ack.version) != max(self._replay.epoch_starts)
-        if not (is_match or (is_restored and is_superseded)):
+        # A recovery also commits an uncommitted entry that the other side has appended again.
+        is_renumbered = is_restored or (version is not None and self._is_in_superseded_log(ack))
+        if not (is_match or (is_renumbered and is_superseded)):
             outcome = "does not apply it" if version is None else f"applies it as version {version}"
             yield (
                 2,
                 f"{_describe_delta(ack)} was acknowledged as version {ack.version}, "
                 f"but the log {outcome}",
             )
+
+    def _is_in_superseded_log(self, ack: AckEvent) -> bool:
+        count = remove_epoch(ack.version)
+        return count > 0 and any(
+            replay.has_version(ack.version) and str(replay.applied[count - 1].delta_id) == ack.delta
+            for replay in self._superseded_replays
+        )
 
     def _check_refusal(self, refusal: RefuseEvent) -> Iterator[Violation]:
         submit, name = self._submits.get(refusal.delta), _describe_delta(refusal)
