@@ -19,6 +19,7 @@ from tilemesh.model.warm_up import (
     load_appearance_kernels,
     load_geometry_kernels,
     load_surface_kernels,
+    load_verification_kernels,
 )
 from tilemesh.scenario.schema import BuildingSection, Scenario, SwarmSection
 from tilemesh.world.motion.collisions import find_contact
@@ -54,6 +55,7 @@ def compile_in_background() -> Iterator[None]:
     # needed at the launch.
     other_tasks = (
         load_exploration_kernels,
+        load_verification_kernels,
         load_localization_kernels,
         _load_radio_kernels,
         load_surface_kernels,

@@ -8,6 +8,7 @@ from typing import Final, NamedTuple
 
 from tilemesh.exploration.contact import ContactSearch, Links
 from tilemesh.exploration.deployment import plan_first_goals
+from tilemesh.exploration.floor_survey import FloorSurvey
 from tilemesh.exploration.map_return import MapReturn
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
@@ -17,6 +18,7 @@ from tilemesh.exploration.station_return import StationReturn
 from tilemesh.exploration.survey import Survey
 from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import ChargeOperations, Records
+from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
@@ -56,12 +58,20 @@ class Navigator:
         position: Vector,
         is_landed: bool,
         has_awaited_launch: bool = False,
+        verification: VerificationStore | None = None,
     ) -> None:
-        """A replica on the ground has restarted at its station, unless it is yet to launch."""
+        """A replica on the ground has restarted at its station, unless it is yet to launch.
+
+        A scout flies to verify floor only if it has a `verification` store.
+        """
         self._node_id, self._plan, self._table = node_id, plan, table
         is_scout = plan.get_role(node_id) == "scout"
         self._generator, self._charge = generator, charge
         self._survey = Survey(node_id, plan, table, generator, charge) if is_scout else None
+        self._floor_survey: FloorSurvey | None = None
+        if verification is not None:
+            self._floor_survey = FloorSurvey(plan, table, verification, generator, charge)
+        self._is_verifying = False
         self.is_in_transit = is_scout and not is_landed
         """Whether a scout is still on other scouts' floors, where its frames are no coverage."""
         self._pilot = None if is_landed else self._create_pilot()
@@ -109,10 +119,40 @@ class Navigator:
             self.is_relay or bool(self._survey and self._survey.is_deploying)
         )
 
-    def start_region(self, sectors: Iterable[int]) -> None:
+    @property
+    def has_task(self) -> bool:
+        """Whether the sectors of `start_region` are unfinished."""
+        has_floor_task = self._floor_survey is not None and self._floor_survey.is_task
+        return has_floor_task or len(self._table.reopened_sectors) > 0
+
+    @property
+    def has_exploration(self) -> bool:
+        return self._survey is not None and self._survey.has_work
+
+    @property
+    def needs_floor(self) -> bool:
+        """Whether a scout has time for new floor to verify."""
+        survey, floor_survey = self._survey, self._floor_survey
+        if not (survey and floor_survey) or self.is_relay or self.has_task:
+            return False
+        return (
+            floor_survey.is_nearly_finished if floor_survey.has_work else not survey.has_major_work
+        )
+
+    @property
+    def _has_floor(self) -> bool:
+        return self._floor_survey is not None and self._floor_survey.has_work
+
+    def start_floor_area(self, sectors: Iterable[int]) -> None:
+        if self._floor_survey is not None and not self.has_task:
+            self._floor_survey.start_sectors(sectors)
+
+    def start_region(self, sectors: Iterable[int], verifies_floor: bool = False) -> None:
         """Survey `sectors` next, even if they are explored. They replace the previous region."""
+        if self._floor_survey is not None:
+            self._floor_survey.start_sectors(sectors if verifies_floor else (), is_task=True)
         if self._survey is not None:
-            self._survey.start_region(sectors)
+            self._survey.start_region(() if verifies_floor else sectors)
             if self._pilot is not None:
                 self._pilot.forget_reopened_sectors()
 
@@ -121,6 +161,8 @@ class Navigator:
             return "searching"
         if self.is_relay:
             return "deploying" if self.is_flying else "relaying"
+        if self._is_verifying and self.is_flying:
+            return "verifying"
         return "exploring" if self.is_flying else "idle"
 
     def record_pose(
@@ -152,7 +194,9 @@ class Navigator:
             if not self._map_return.is_unverified:
                 pilot.start_mapping()
         self._trail.record_position(tuple(frame.position.tolist()))
-        waypoint, yaw_rad = pilot.steer(now, frame, partial(self._select_target, pilot))
+        waypoint, yaw_rad = pilot.steer(
+            now, frame, partial(self._select_target, pilot), partial(self._select_turn, pilot)
+        )
         if self._approach and self._approach.has_site and pilot.has_arrived:
             return self._land(tuple(frame.position.tolist()))
         self._waypoint = waypoint or self._waypoint
@@ -163,7 +207,7 @@ class Navigator:
     ) -> Command | None:
         """Apply the state of the links and the battery; call it about once a second."""
         speed_m_s, search = self._plan.navigation.speed_m_s, self._search
-        has_work = self._survey is not None and self._survey.poll_work(now)
+        has_work = self._survey is not None and (self._has_floor or self._survey.poll_work(now))
         has_work |= (
             self.is_flying and self._map_return.is_unverified and not self._map_return.has_failed
         )
@@ -233,15 +277,21 @@ class Navigator:
         ) or has_rooms(self._table.flags)
 
     def _select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
-        grid = self._table.grid
+        grid, self._is_verifying = self._table.grid, False
         if self._search.is_active or (self._map_return.is_active(now) and not self.is_relay):
             return self._trail.select_target(pilot, now, tree)
         if self._station is None:
-            assert self._survey is not None
-            return self._survey.select_target(pilot, now, tree)
+            self._is_verifying = self._has_floor
+            survey = self._floor_survey if self._is_verifying else self._survey
+            assert survey is not None
+            return survey.select_target(pilot, now, tree)
         if self._approach is None:
             self._approach = StationApproach(self._plan, grid, now, self._waypoint, self._station)
         return self._approach.select_target(pilot, now, tree)
+
+    def _select_turn(self, pilot: Pilot, yaw_rad: float, view_rad: float) -> float | None:
+        floor_survey = self._floor_survey if self._is_verifying else None
+        return floor_survey.select_turn(pilot, yaw_rad, view_rad) if floor_survey else None
 
     def _release_unused_station(self, now: float, links: Links, *, has_work: bool) -> None:
         """Let a scout explore and take tasks again once no drone depends on it as a relay.

@@ -26,6 +26,8 @@ from tilemesh.protocol.hardware import SensorFrame
 
 SelectTarget = Callable[[float, Records], int]
 """(mission time, reachability tree) to the index of the node to fly to."""
+SelectTurn = Callable[[float, float], float | None]
+"""(yaw, horizontal field of view) to the next turn, or None to scan all around."""
 
 _PLAN_INTERVAL_S: Final = 1.9
 _TRANSIT_PLAN_INTERVAL_S: Final = 0.9
@@ -91,6 +93,11 @@ class Pilot:
         return self.sector + is_outdoors * self.grid.sector_count
 
     @property
+    def view_slope(self) -> float:
+        """The steepest slope that is safely inside the camera's view."""
+        return self._view_sine / math.sqrt(1 - self._view_sine**2)
+
+    @property
     def is_goal_enclosed(self) -> bool:
         """Whether every way to the latest transit's goal crosses a barrier."""
         field = self._field
@@ -105,7 +112,11 @@ class Pilot:
         return self._path.end if self._path else self.voxels.point
 
     def steer(
-        self, now: float, frame: SensorFrame, select_target: SelectTarget
+        self,
+        now: float,
+        frame: SensorFrame,
+        select_target: SelectTarget,
+        select_turn: SelectTurn | None = None,
     ) -> tuple[Vector | None, float]:
         """Return the next waypoint, or None to keep the last one, and the next yaw."""
         self.voxels.add_frame(frame)
@@ -121,7 +132,7 @@ class Pilot:
         yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
         if self.voxels.has_seen_thin_object:
             self._caution_s = now + _CAUTION_S
-        turn_rad = _YAW_STEP_SHARE * view_rad
+        turn_rad = (select_turn and select_turn(yaw_rad, view_rad)) or _YAW_STEP_SHARE * view_rad
         if waypoint and now < self._caution_s:
             waypoint, turn_rad = self._look_ahead(waypoint, yaw_rad, view_rad)
         return waypoint and self.voxels.convert_to_metres(waypoint), yaw_rad + turn_rad

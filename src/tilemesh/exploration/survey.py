@@ -42,6 +42,9 @@ _DOOR_SEARCH_FLIGHT_M: Final = 12.0
 """A scout that knows no way in first flies this far toward the middle of the box."""
 _MIN_GOAL_SCORE: Final = 0.012
 """In octants per voxel of flight. A scout leaves a lesser goal to nearer ones, and lands."""
+_MAJOR_GOAL_SCORE: Final = 0.3
+_MAJOR_UTILITY_M2: Final = 2.5
+"""With only lesser goals and views, a scout may verify floor first."""
 _STAY_SHARE: Final = 0.3
 """A scout prefers a view to its goal if it has this share of the utility of its recent flight."""
 _UTILITY_MEMORY_S: Final = 20.0
@@ -93,13 +96,23 @@ class Survey:
         self._mean_utility_m2 = self._futile_s = 0.0
         self._planned_end_s = float(table.claim_expiry_s.max())
         self._yield_s, self._timed_out_goal = math.inf, -1
-        self._has_new_region = False
+        self._has_new_region = self._has_major_views = False
+        self._has_major_goal = True
+
+    @property
+    def has_work(self) -> bool:
+        return self.goal is not None or self._has_views or self._has_new_region
+
+    @property
+    def has_major_work(self) -> bool:
+        is_assigned = self._has_new_region or len(self._table.reopened_sectors) > 0
+        return self._has_major_goal or self._has_major_views or is_assigned
 
     def poll_work(self, now: float) -> bool:
         """Return whether there is any. An idle scout looks for a goal at intervals."""
         if self.goal is None and not self._has_views and now >= self._idle_s:
             self._select_goal(now)
-        return self.goal is not None or self._has_views or self._has_new_region
+        return self.has_work
 
     def start_region(self, sectors: Iterable[int]) -> None:
         self._table.reopen_sectors(sectors)
@@ -125,6 +138,7 @@ class Survey:
         self._futile_s *= 0 if pilot.has_seen_more else math.exp(-step_s / _FUTILITY_MEMORY_S)
         view, utility_m2 = self._select_view(pilot, now, tree) if self._takes_views else (0, 0.0)
         self._has_views = utility_m2 >= _MIN_UTILITY_M2
+        self._has_major_views = utility_m2 >= _MAJOR_UTILITY_M2
         if self.goal is not None:
             self._table.claim_sector(now, self._node_id, self.goal)
         threshold_m2 = min(
@@ -248,7 +262,7 @@ class Survey:
         """Select from the region while any of it is left."""
         grid, table = self._grid, self._table
         costs = CostField(grid, table.flags, self._own_zone, 0, self._charge).costs
-        self._charge(goals.SECTOR_OPERATIONS * len(costs))
+        self._charge(2 * goals.SECTOR_OPERATIONS * len(costs))
         values = self._compute_values(now, self._own_zone % grid.sector_count, _MIN_GOAL_VALUE)
         own_layer = grid.get_layer(self._own_zone % grid.sector_count)
         bias = goals.GoalBias(
@@ -264,6 +278,11 @@ class Survey:
             del costs, values
             self._select_goal(now)
             return
+        if not has_rooms(table.flags):  # Behind a door, a small frontier can hide much.
+            bias = bias._replace(min_score=_MAJOR_GOAL_SCORE)
+        self._has_major_goal = zone >= 0 and zone == goals.select_goal(
+            grid, table.flags, values, self._list_claims(now), costs, bias
+        )
         self.is_deploying = False
         self._yield_s, self._idle_s = now + _YIELD_INTERVAL_S, now + _IDLE_INTERVAL_S
         goal = (zone % grid.sector_count if zone >= 0 else None, zone >= grid.sector_count)

@@ -20,9 +20,9 @@ from tilemesh.exploration.blocks import (
     get_bit,
     get_slot,
 )
-from tilemesh.exploration.thin_returns import count_thin_support
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers
+from tilemesh.model.verification.thin_support import count_thin_support
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 
@@ -37,6 +37,7 @@ _DEPTH_MARGIN: Final = 0.015
 """A free voxel lies this share of its depth, and half a voxel, in front of the readings."""
 _SUPPORT_PIXELS: Final = 2.5
 """Two adjacent readings agree if they differ by at most this many pixel widths."""
+_THIN_BACKGROUND_FACTOR: Final = 1.15
 _MIN_THIN_SUPPORT: Final = 3
 """With this many other returns of the same object, a thin return is no coincidence."""
 _MAX_THIN_WIDTH: Final = 0.55
@@ -72,7 +73,7 @@ class VoxelMap:
         self._scroll_window(self.convert_to_voxels(frame.position.tolist()))
         raw_depth = frame.depth / np.float32(self._voxel_m)
         depth = _filter_depth(raw_depth, _SUPPORT_PIXELS / frame.intrinsics[0])
-        support = count_thin_support(raw_depth, float(frame.intrinsics[0]))
+        support = count_thin_support(raw_depth, float(frame.intrinsics[0]), _THIN_BACKGROUND_FACTOR)
         np.copyto(depth, raw_depth, where=support > 1)
         is_thin = (support >= _MIN_THIN_SUPPORT) & (depth < _MAX_THIN_WIDTH * frame.intrinsics[0])
         self.has_seen_thin_object = bool(is_thin.any())

@@ -6,12 +6,14 @@ import random
 import numpy as np
 
 from tilemesh.exploration import goals
+from tilemesh.exploration.floor_survey import FloorSurvey
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms, is_finished
 from tilemesh.exploration.targets import select_landing_site
 from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import Records, ignore_operations
+from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.mission import MissionPlan
@@ -31,6 +33,8 @@ def load_exploration_kernels() -> None:
     grid, flags = table.grid, table.flags
     pilot = Pilot(table, plan.entrance, random.Random(0), ignore_operations)
     pilot.start_mapping()
+    store = VerificationStore(plan.grid)
+    floor_survey = FloorSurvey(plan, table, store, random.Random(0), ignore_operations)
 
     def select_target(now: float, tree: Records) -> int:
         values = goals.compute_values(grid, table.claimed_sectors, 0, 1.0)
@@ -42,6 +46,8 @@ def load_exploration_kernels() -> None:
         pilot.select_transit_target(now, tree, 0)
         Trail(plan.entrance, ignore_operations).select_target(pilot, now, tree)
         select_landing_site(pilot.voxels.window, pilot.voxels.labels, tree, pilot.voxels.point, 0)
+        floor_survey.start_sectors([0])
+        floor_survey.select_target(pilot, now, tree)
         return len(tree) - 1
 
     table.create_request(0.0, 0, 0)

@@ -28,6 +28,7 @@ from tilemesh.model.field import (
     views,
 )
 from tilemesh.model.field.cell_sets import (
+    ALL_CELLS,
     CellSet,
     convert_to_mask,
     create_cell_set,
@@ -55,6 +56,9 @@ from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
 from tilemesh.model.sampling.tile_samples import TileSamples
 from tilemesh.model.surface import extraction
 from tilemesh.model.surface.extraction import Surface
+from tilemesh.model.verification import codec as verdict_codec
+from tilemesh.model.verification import layer
+from tilemesh.model.verification.layer import Verdicts
 from tilemesh.model.weights import Weights, load_weights
 from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN, TileGrid
 from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, Quality
@@ -72,6 +76,7 @@ _GAP_REMOVAL_OPERATIONS: Final = 160 * SITE_COUNT
 _MAX_GEOMETRY_BYTES: Final = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - time_codec.MAX_SECTION_BYTES
 _VIEW_BLOCK_WEIGHTS: Final = CONFIDENCE_WEIGHTS[5]
 """The least evidence that covers every level of a block. A full view omits the true evidence."""
+_SECTION_FRAMING_BYTES: Final = 4
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
 
 
@@ -92,6 +97,7 @@ class DecodedDelta(NamedTuple):
     thin_cells: CellSet
     pose_error: PoseError = NO_POSE_ERROR
     hole_keys: Integers = retraction.NO_KEYS
+    verdicts: Verdicts | None = None
 
 
 class SceneModel:
@@ -121,13 +127,14 @@ class SceneModel:
         """Also those of the earlier releases, the newest first."""
         self.model_hash = self.accepted_hashes[0]
         self._ordering: Ordering = restored_views
-        self._can_grow_table = True
+        self._can_grow_table = self._has_verification = True
 
     def select_release(self, model_hash: int) -> "SceneModel":
         """Return a model that merges as the release of the accepted `model_hash` did."""
         model = copy.copy(self)
         model._ordering = restored_views if model_hash == self.model_hash else view_ordering
         model._can_grow_table = model_hash in self.accepted_hashes[:2]
+        model._has_verification = model_hash == self.model_hash
         return model
 
     def create_state(self) -> TileState:
@@ -188,6 +195,14 @@ class SceneModel:
             payload = join_sections(sections)
         return FittedDelta(payload, kept.sample_count, samples.sample_count - kept.sample_count)
 
+    def encode_verdicts(self, verdicts: Verdicts, pose_error: PoseError = NO_POSE_ERROR) -> bytes:
+        """Return the payload of a delta that verifies floor. It is valid on any base."""
+        self._charge_operations(verdict_codec.CODING_OPERATIONS)
+        data = verdict_codec.encode_verdicts(verdicts)
+        return join_sections(
+            {Section.POSE_ERROR: pose_error.to_bytes(), Section.VERIFICATION: data}
+        )
+
     def decode_delta(self, payload: bytes, base: TileView) -> DecodedDelta:
         sections = split_sections(payload, Section)
         keys, codes = retraction.NO_KEYS, BLANK_CODES
@@ -212,7 +227,13 @@ class SceneModel:
         if data := sections.get(Section.OPEN_HOLES):
             self._charge_operations(_RETRACTION_CODING_OPERATIONS)
             hole_keys = retraction_codec.decode_retraction(data, LEVEL_KEYS)
-        return DecodedDelta(keys, base, codes, appearance, times, thin_cells, pose_error, hole_keys)
+        verdicts = None
+        if data := sections.get(Section.VERIFICATION):
+            self._charge_operations(2 * verdict_codec.CODING_OPERATIONS)
+            verdicts = verdict_codec.decode_verdicts(data)
+        return DecodedDelta(
+            keys, base, codes, appearance, times, thin_cells, pose_error, hole_keys, verdicts
+        )
 
     def merge_delta(
         self, state: TileState, base: TileView, payload: bytes, *, is_in_view: bool = False
@@ -222,7 +243,9 @@ class SceneModel:
         If `is_in_view`, `state` has merged a view that includes the delta, and that view prevails.
         """
         source = Source.DELTA_IN_VIEW if is_in_view else Source.DELTA
-        return self._merge_decoded(state, base, self.decode_delta(payload, base), source)
+        delta = self.decode_delta(payload, base)
+        merged = self._merge_decoded(state, base, delta, source)
+        return self._update_verification(state, merged, delta) if self._has_verification else merged
 
     def merge_view(
         self,
@@ -245,12 +268,35 @@ class SceneModel:
         step = view.appearance.step
         appearance = Appearance.from_blocks(step, blocks) if step else Appearance()
         delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times, view.thin_cells)
-        return self._merge_decoded(state, base, delta, Source.VIEW)
+        state = self._merge_decoded(state, base, delta, Source.VIEW)
+        if not self._has_verification:
+            return state
+        # The view's lost deltas may have contradicted any verdict, and its own have no ticks.
+        self._charge_operations(layer.MERGE_OPERATIONS)
+        records = layer.clear_cells(state.verification, ALL_CELLS, state.restored_tick + 1)
+        return replace(state, verification=records)
+
+    def _update_verification(
+        self, previous: TileState, state: TileState, delta: DecodedDelta
+    ) -> TileState:
+        """Merge the verdicts of `delta`, and unverify the floor that it has removed."""
+        records, times = state.verification, delta.times
+        if delta.verdicts:
+            self._charge_operations(layer.MERGE_OPERATIONS)
+            records = layer.merge_verdicts(records, delta.verdicts)
+        if times and state.data != previous.data:
+            self._charge_operations(8 * (previous.slot_count + state.slot_count))
+            is_removed = views.mark_floor_patches(previous) & ~views.mark_floor_patches(state)
+            if is_removed.any():
+                self._charge_operations(layer.MERGE_OPERATIONS)
+                tick = max(times.retraction_tick, *times.free_ticks, *times.site_ticks, 0)
+                records = layer.clear_patches(records, is_removed, int(tick))
+        return replace(state, verification=records)
 
     def _merge_decoded(
         self, state: TileState, base: TileView, delta: DecodedDelta, source: Source
     ) -> TileState:
-        keys, remaining_base, codes, appearance, times, thin_cells, pose_error, _ = delta
+        keys, remaining_base, codes, appearance, times, thin_cells, pose_error, *_ = delta
         state = replace(state, pose_error=state.pose_error.merge_error(pose_error))
         # The votes of a scout that did not know a cell to be thin are too weak for a retraction.
         if unknown_cells := state.thin_cells & ~base.thin_cells:
@@ -274,7 +320,7 @@ class SceneModel:
         if len(keys):
             self._charge_operations(150 * len(keys) + _RETRACTION_MERGE_OPERATIONS)
             state = retraction.retract_from_state(state, base, keys)
-        if codes != BLANK_CODES or not appearance:
+        if codes != BLANK_CODES or not (appearance or delta.verdicts):
             site_operations = 600 * codes.site_count + 20 * base.codes.site_count
             self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
             merged = merge_codes(
@@ -292,12 +338,19 @@ class SceneModel:
         codes = self._build_geometry(state, quality)
         appearance = self.appearance.build_view(state.appearance, codes, quality)
         thin_cells = state.thin_cells if quality == Quality.GEOMETRY else 0
-        return TileView(Quality(quality), codes, appearance, thin_cells)
+        self._charge_operations(layer.MERGE_OPERATIONS // 2 * bool(state.verification))
+        verification = layer.build_view_data(state.verification)
+        return TileView(Quality(quality), codes, appearance, thin_cells, verification)
 
     def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
         appearance = self.appearance.encode_view(view, reference)
         max_bytes = MAX_PAYLOAD_BYTES - MAX_FRAMING_BYTES - len(appearance)
         sections = {Section.APPEARANCE: appearance}
+        if view.verification != (reference or _BLANK_VIEW).verification:
+            self._charge_operations(verdict_codec.CODING_OPERATIONS)
+            data = verdict_codec.encode_values(layer.unpack_values(view.verification))
+            sections[Section.VERIFICATION] = data
+            max_bytes -= len(data) + _SECTION_FRAMING_BYTES
         if view.quality == Quality.GEOMETRY:
             changed_cells = view.thin_cells ^ (reference or _BLANK_VIEW).thin_cells
             sections[Section.THIN_CELLS] = encode_cell_set(changed_cells)
@@ -310,7 +363,7 @@ class SceneModel:
     ) -> TileView:
         has_thin_cells = quality == Quality.GEOMETRY
         extra_section = Section.THIN_CELLS if has_thin_cells else Section.APPEARANCE
-        sections = split_sections(data, (Section.GEOMETRY, extra_section))
+        sections = split_sections(data, (Section.GEOMETRY, extra_section, Section.VERIFICATION))
         geometry = sections.get(Section.GEOMETRY, b"")
         codes = self._codec.decode(geometry, quality, _get_content(reference))
         view, section = TileView(Quality(quality), codes), sections.get(Section.APPEARANCE, b"")
@@ -318,7 +371,11 @@ class SceneModel:
         thin_cells = decode_cell_set(sections.get(Section.THIN_CELLS, b""))
         if has_thin_cells and reference:
             thin_cells ^= reference.thin_cells
-        return TileView(view.quality, codes, appearance, thin_cells)
+        verification = (reference or _BLANK_VIEW).verification
+        if data := sections.get(Section.VERIFICATION, b""):
+            self._charge_operations(2 * verdict_codec.CODING_OPERATIONS)
+            verification = layer.pack_values(verdict_codec.decode_values(data))
+        return TileView(view.quality, codes, appearance, thin_cells, verification)
 
     def measure_gain(self, view: TileView, reference: TileView | None) -> float:
         """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""

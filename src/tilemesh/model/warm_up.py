@@ -21,6 +21,9 @@ from tilemesh.model.sampling.sample_store import SampleStore, TileSamples
 from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
 from tilemesh.model.sampling.tile_borders import mark_duplicates, transfer_samples
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.model.verification.codec import decode_values, encode_values
+from tilemesh.model.verification.layer import unpack_values
+from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
@@ -33,6 +36,7 @@ def load_kernels() -> None:
     load_geometry_kernels()
     load_appearance_kernels()
     load_surface_kernels()
+    load_verification_kernels()
 
 
 def load_geometry_kernels() -> None:
@@ -81,6 +85,16 @@ def load_surface_kernels() -> None:
     transfer_samples(samples, patches, 0)
     add_residuals(patches, samples, 1, 0, convert_to_mask(0))
     match_replacements(patches, samples)
+
+
+def load_verification_kernels() -> None:
+    store, depth = VerificationStore(_GRID), 32 / np.indices((24, 32), np.float32)[0].clip(12.5)
+    pose = np.array([0, 2, 1.0]), np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])
+    color = np.zeros((*depth.shape, 3), np.uint8)
+    store.add_frame(0.0, SensorFrame(depth, color, *pose, (32, 32, 15.5, 0), 6))
+    store.list_needs()
+    store.release_page()
+    decode_values(encode_values(unpack_values(b"")))
 
 
 def _sample_frame(model: SceneModel) -> tuple[SampleStore, AppearanceStore]:

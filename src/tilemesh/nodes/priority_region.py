@@ -40,6 +40,16 @@ class PriorityRegion(Message, frozen=True, tag=30):
     """Unless 0, the scout surveys the box and answers with a `TaskStatus`."""
     is_marked: bool = True
     """Whether the operator asked for it."""
+    verifies_floor: bool = False
+    """The task is to verify the floor in the box, and not to map it again."""
+
+    def list_tiles(self, grid: TileGrid) -> list[int]:
+        corners = zip(*map(grid.get_tile_index, (self.first_tile, self.last_tile)), strict=True)
+        axes = (
+            range(low, min(high + 1, size))
+            for (low, high), size in zip(corners, grid.shape, strict=True)
+        )
+        return list(itertools.starmap(grid.get_tile_id, itertools.product(*axes)))
 
     def contains_tile(self, grid: TileGrid, tile: int) -> bool:
         indices = map(grid.get_tile_index, (self.first_tile, tile, self.last_tile))

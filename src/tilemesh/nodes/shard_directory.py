@@ -5,6 +5,7 @@ and asks another member only now and then. It searches only if no member answers
 nearest to the shard's tiles, then all others. So it finds a shard whose members have all changed.
 """
 
+import copy
 import math
 from dataclasses import dataclass
 from typing import Final
@@ -159,3 +160,16 @@ class ShardDirectory:
             route.search_index += _SEARCH_COUNT
             remaining = [*(2 * others)[start : start + _SEARCH_COUNT], *route.members, route.target]
         route.candidates = list(dict.fromkeys(hints + remaining))[:_MAX_CANDIDATE_COUNT]
+
+
+class DirectoryCopy(ShardDirectory):
+    """Starts each route from `original`, which the timeouts of idle traffic must not change."""
+
+    def __init__(self, context: NodeContext, original: ShardDirectory) -> None:
+        super().__init__(context)
+        self._original = original
+
+    def get_route(self, shard: int) -> ShardRoute:
+        if shard not in self._routes:
+            self._routes[shard] = copy.deepcopy(self._original.get_route(shard))
+        return self._routes[shard]

@@ -38,6 +38,7 @@ class Section(IntEnum):
     CLOSED_HOLES = 6
     POSE_ERROR = 7
     OPEN_HOLES = 8
+    VERIFICATION = 16
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from tilemesh.model.field.layout import CELL_COUNT
 
 CELL_SET_BYTES: Final = CELL_COUNT // 8
+ALL_CELLS: Final = (1 << CELL_COUNT) - 1
 
 CellSet = int
 CellMask = NDArray[np.bool_]

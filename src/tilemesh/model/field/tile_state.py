@@ -27,10 +27,11 @@ from tilemesh.model.field.cell_sets import (
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
 from tilemesh.model.kernel import Bytes, Integers, Records, Shorts, as_int
+from tilemesh.model.verification.layer import check_records
 from tilemesh.protocol.pose_error import NO_POSE_ERROR, POSE_ERROR_BYTES, PoseError
 
 FORMAT_VERSION: Final = 4
-"""With ticks over 16 bits or a restored view. A state has the lowest version that holds it."""
+"""With ticks over 16 bits, a restored view or verdicts. A state has the lowest version for it."""
 THIN_CELL_VERSION: Final = 3
 """With thin cells, a pose error or a grown table."""
 TIMED_VERSION: Final = 2
@@ -50,6 +51,7 @@ FINE_KEY_OFFSET: Final = SITE_COUNT
 _TICK_COUNT: Final = 5 * CELL_COUNT
 _LOW_TICK_BYTES: Final = 2 * _TICK_COUNT
 _RESTORED_TICK_BYTES: Final = 4
+_LENGTH_BYTES: Final = 2
 _OBJECT_BYTES: Final = 400
 
 
@@ -95,6 +97,8 @@ class TileState:
     """The largest of all merged deltas. In the stored form it follows `thin_cells`."""
     restored_tick: int = 0
     """See `restored_views`. In the stored form, it and the third bytes follow `pose_error`."""
+    verification: bytes = b""
+    """See `verification.layer`. In the stored form it follows those, after its length."""
 
     @staticmethod
     def create_blank(min_slot_count: int = SLOT_COUNT) -> "TileState":
@@ -128,6 +132,8 @@ class TileState:
         pose_error = PoseError.from_bytes(read_field(POSE_ERROR_BYTES, THIN_CELL_VERSION))
         restored_tick = int.from_bytes(read_field(_RESTORED_TICK_BYTES, FORMAT_VERSION), "little")
         high_ticks = read_field(_TICK_COUNT, FORMAT_VERSION)
+        verification_bytes = int.from_bytes(read_field(_LENGTH_BYTES, FORMAT_VERSION), "little")
+        verification = check_records(read_field(verification_bytes, FORMAT_VERSION))
         state = TileState(
             _set_version(table_data, _UNTIMED_VERSION),
             hash_table.parse_table(stream.read()),
@@ -135,6 +141,7 @@ class TileState:
             thin_cells,
             pose_error,
             restored_tick,
+            verification,
         )
         table = state.table
         if not _are_entries_valid(table["keys"], table["features"]):
@@ -152,10 +159,11 @@ class TileState:
         if version >= FORMAT_VERSION:
             fields.append(self.restored_tick.to_bytes(_RESTORED_TICK_BYTES, "little"))
             fields.append(ticks[_LOW_TICK_BYTES:])
+            fields += len(self.verification).to_bytes(_LENGTH_BYTES, "little"), self.verification
         return b"".join([*fields, self.appearance])
 
     def _select_version(self) -> int:
-        if self.restored_tick or len(self.ticks) > _LOW_TICK_BYTES:
+        if self.restored_tick or self.verification or len(self.ticks) > _LOW_TICK_BYTES:
             return FORMAT_VERSION
         if self.thin_cells or self.pose_error != NO_POSE_ERROR or self.slot_count > SLOT_COUNT:
             return THIN_CELL_VERSION
@@ -217,7 +225,10 @@ class TileState:
 
     @property
     def nbytes(self) -> int:
-        return len(self.data) + len(self.ticks) + len(self.appearance) + _OBJECT_BYTES
+        return (
+            sum(map(len, (self.data, self.ticks, self.appearance, self.verification)))
+            + _OBJECT_BYTES
+        )
 
     def count_parameter_bytes(self) -> int:
         """Count the bytes of the features in use, without their keys and evidence."""

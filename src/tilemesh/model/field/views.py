@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.appearance.blocks import NO_APPEARANCE, Appearance
@@ -19,6 +20,7 @@ from tilemesh.model.field.layout import (
     BIT_COUNTS,
     CELL_COUNT,
     CELL_UNITS,
+    FIRST_LEVEL_SITE,
     FREE_CELL_AREA_M2,
     LAYER_TOLERANCE,
     NEIGHBORS,
@@ -39,6 +41,7 @@ from tilemesh.model.field.site_codes import (
 )
 from tilemesh.model.field.tile_state import FINE_KEY_OFFSET, TileState, compute_digest
 from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int
+from tilemesh.model.verification import layer as verdicts
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
 from tilemesh.protocol.messages import Quality
 
@@ -60,6 +63,8 @@ class TileView:
     """Its evidence at `Quality.EVIDENCE`, and its features at `Quality.FULL`."""
     thin_cells: CellSet = 0
     """Those of the state at `Quality.GEOMETRY`, on which scouts vote; otherwise none."""
+    verification: bytes = b""
+    """See `verification.layer.unpack_values`."""
 
     @property
     def cells(self) -> Bytes:
@@ -72,11 +77,16 @@ class TileView:
         data = bytes([self.quality]) + self.codes.data + step + self.appearance.data
         if self.thin_cells:
             data += self.thin_cells.to_bytes(CELL_SET_BYTES, "little")
-        return compute_digest(data)
+        return compute_digest(data + self.verification)
 
     @property
     def nbytes(self) -> int:
-        return len(self.codes.data) + len(self.appearance.data) + _OBJECT_BYTES
+        return (
+            len(self.codes.data)
+            + len(self.appearance.data)
+            + len(self.verification)
+            + _OBJECT_BYTES
+        )
 
     @property
     def evidence(self) -> float:
@@ -91,6 +101,15 @@ def build_view(state: TileState, quality: Quality) -> TileView:
     return TileView(Quality(quality), SiteCodes.from_dense(codes, cells))
 
 
+def mark_floor_patches(state: TileState) -> NDArray[np.bool_]:
+    """Return whether each (cell, patch) has surface that faces up."""
+    table, is_floor = state.table, np.zeros((CELL_COUNT, PATCH_COUNT), np.bool_)
+    cells = table["keys"] - FIRST_LEVEL_SITE
+    is_slot = (cells >= 0) & (cells < CELL_COUNT)
+    is_floor[cells[is_slot]] = table["weights"][is_slot] > 0
+    return is_floor
+
+
 def measure_gain(view: TileView, reference: TileView) -> float:
     cells, held_cells = view.codes.cells, reference.codes.cells
     blocked_count = np.count_nonzero((held_cells == CELL_FREE) & (cells == CELL_UNKNOWN))
@@ -98,6 +117,12 @@ def measure_gain(view: TileView, reference: TileView) -> float:
     patch_count = _count_gained_patches(
         view.codes.to_dense(), int(view.quality), reference.codes.to_dense(), int(reference.quality)
     )
+    if view.verification != reference.verification:
+        values, held = map(verdicts.unpack_values, (view.verification, reference.verification))
+        lost_count = np.count_nonzero(
+            verdicts.mark_verified(held) & ~verdicts.mark_verified(values)
+        )
+        patch_count += np.count_nonzero(values != held) + _RETRACTION_FACTOR * int(lost_count)
     return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(cell_count)
 
 

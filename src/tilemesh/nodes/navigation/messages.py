@@ -1,9 +1,9 @@
-"""The one-hop messages in which nodes share what is explored."""
+"""The messages in which nodes share what is explored, and divide what is to be verified."""
 
 from typing import Final
 
 from tilemesh.exploration.sector_table import Digest, Update
-from tilemesh.protocol.messages import Message
+from tilemesh.protocol.messages import Message, Unsigned
 
 
 class Gossip(Message, frozen=True, tag=24):
@@ -12,4 +12,19 @@ class Gossip(Message, frozen=True, tag=24):
     """Requests an answer, which has no digest and is omitted if it would be empty."""
 
 
-NAVIGATION_MESSAGE_TYPES: Final = (Gossip,)
+class FloorRequest(Message, frozen=True, tag=113):
+    """A scout asks the tablet for floor to verify."""
+
+    tile: Unsigned
+    """Where the scout is."""
+    finished_id: Unsigned
+    """Of its last assignment, or 0."""
+
+
+class FloorAssignment(Message, frozen=True, tag=114):
+    assignment_id: Unsigned
+    tiles: tuple[Unsigned, ...]
+    """Empty if the map has no floor left to verify."""
+
+
+NAVIGATION_MESSAGE_TYPES: Final = (Gossip, FloorRequest, FloorAssignment)

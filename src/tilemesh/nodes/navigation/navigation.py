@@ -1,5 +1,6 @@
 """Steers one node, takes the tablet's tasks, and gossips with its neighbours."""
 
+from collections.abc import Iterable
 from typing import Any, Final
 
 import numpy as np
@@ -11,6 +12,7 @@ from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.trail import TRAIL_BYTES
 from tilemesh.localization.localizer import Localizer
 from tilemesh.model.kernel import ignore_operations
+from tilemesh.model.verification.store import VerificationStore
 from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.gossip import Gossiper
@@ -34,7 +36,8 @@ def estimate_flight_bytes(plan: MissionPlan) -> int:
 class Navigation:
     """Exists on every node of an exploring mission. The tablet only gossips."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, verification: VerificationStore | None = None) -> None:
+        self._verification = verification
         node_id, plan, platform = context.node_id, context.plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
@@ -75,22 +78,30 @@ class Navigation:
 
     def _handle_task(self, region: PriorityRegion) -> TaskState:
         navigator, grid, task = self.navigator, self._plan.grid, self._task
-        is_busy = len(self.table.reopened_sectors) > 0
+        is_busy = navigator is not None and navigator.has_task
         if task == region and not is_busy:
             return TaskState.FINISHED
         if navigator is None or navigator.is_relay or region.last_tile >= grid.tile_count:
             return TaskState.DECLINED
-        low, high = map(grid.get_tile_origin, (region.first_tile, region.last_tile))
         if task != region and is_busy and not region.is_marked:
             return TaskState.DECLINED
         if self._platform.get_flight_state().remaining_s < MIN_TASK_FLIGHT_S:
             return TaskState.DECLINED
         if task != region:
             self._task = region
-            navigator.start_region(
-                self.table.grid.list_sectors(low, np.add(high, grid.tile_size_m))
-            )
+            sectors = self._list_sectors(region.first_tile, region.last_tile)
+            navigator.start_region(sectors, region.verifies_floor)
         return TaskState.ACTIVE
+
+    def start_floor_area(self, tiles: Iterable[int]) -> None:
+        if self.navigator:
+            sectors = {sector for tile in tiles for sector in self._list_sectors(tile, tile)}
+            self.navigator.start_floor_area(sorted(sectors))
+
+    def _list_sectors(self, first_tile: int, last_tile: int) -> list[int]:
+        grid = self._plan.grid
+        low, high = map(grid.get_tile_origin, (first_tile, last_tile))
+        return self.table.grid.list_sectors(low, np.add(high, grid.tile_size_m))
 
     def poll(self, now: float, is_memory_low: bool) -> None:
         if now < self._tick_s:
@@ -148,6 +159,7 @@ class Navigation:
                     platform.get_position(),
                     is_landed=state.phase is not FlightPhase.FLYING,
                     has_awaited_launch=self._has_awaited_launch,
+                    verification=self._verification,
                 )
         return self.navigator
 

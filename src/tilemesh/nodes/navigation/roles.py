@@ -9,14 +9,16 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.feed_messages import STATUS_INTERVAL_S
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.navigation.floor_client import FloorClient
+from tilemesh.nodes.navigation.floor_dispatch import FloorDispatcher
 from tilemesh.nodes.navigation.map_gaps import MapGaps
-from tilemesh.nodes.navigation.messages import Gossip
+from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest, Gossip
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.node import Tablet
-from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.protocol.hardware import SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.versions import get_epoch
 
@@ -59,6 +61,30 @@ class _NavigationMixin(MeshNode):
 
 
 class ExploringScout(_NavigationMixin, Scout):
+    @cached_property
+    def _navigation(self) -> Navigation:
+        return Navigation(self._context, self._verification.store)
+
+    @cached_property
+    def _floor_client(self) -> FloorClient:
+        return FloorClient(self._context)
+
+    def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if not isinstance(message, FloorAssignment):
+            super()._handle_message(now, source, message)
+        elif self._floor_client.accept_assignment(now, message):
+            self._verification.read_tiles(message.tiles)
+            self._navigation.start_floor_area(message.tiles)
+
+    def poll(self, now: float) -> None:
+        if (navigator := self._navigation.navigator) and navigator.needs_floor:
+            self._floor_client.request_floor(
+                now,
+                has_permit=self._schedule.has_permit(now),
+                is_exploring=navigator.has_exploration,
+            )
+        super().poll(now)
+
     def _is_in_transit(self) -> bool:
         return self._navigation.is_in_transit
 
@@ -76,6 +102,7 @@ class ExploringTablet(_NavigationMixin, Tablet):
     def _start_services(self, now: float) -> None:
         super()._start_services(now)
         self._gaps, self._probe_s = MapGaps(self._context.plan), now
+        self._floors = FloorDispatcher(self._context.plan)
         for row in self._store.newest_views.values():
             with suppress(MalformedDataError):
                 self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
@@ -84,6 +111,13 @@ class ExploringTablet(_NavigationMixin, Tablet):
         if self._store.is_loaded:
             self._add_survey_tasks(now)
         super().poll(now)
+
+    def _handle_message(self, now: float, source: int, message: Message) -> None:
+        if not isinstance(message, FloorRequest):
+            super()._handle_message(now, source, message)
+        elif self._store.is_loaded:
+            assignment = self._floors.assign_floor(now, source, message)
+            self._context.send_message(now, source, assignment, TrafficClass.CONTROL, key="floor")
 
     def _add_survey_tasks(self, now: float) -> None:
         if tiles := self._gaps.pop_due_tiles(now, partial(self._has_shard_contact, now)):
@@ -100,3 +134,4 @@ class ExploringTablet(_NavigationMixin, Tablet):
         if name := self._views.get_name(tile):
             self._gaps.record_epoch(tile, get_epoch(name.version))
         self._gaps.record_cells(tile, view.cells)
+        self._floors.record_view(tile, view)

@@ -5,7 +5,6 @@ Markings follow the geometry of their tile. Bulk waits for the tablet's permit, 
 writes its best seen tiles first, at one pace: so a tile's first writer is usually its best placed.
 """
 
-import copy
 import math
 from dataclasses import dataclass
 from typing import Final
@@ -23,7 +22,7 @@ from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass
-from tilemesh.nodes.shard_directory import ShardDirectory, ShardRoute
+from tilemesh.nodes.shard_directory import DirectoryCopy, ShardDirectory
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.messages import DeltaId, Message, Outcome, Quality, Status
 from tilemesh.protocol.mission import MissionPlan
@@ -69,19 +68,6 @@ class _AppearanceDelta(FrozenDelta):
     blocks: Records
 
 
-class _DirectoryCopy(ShardDirectory):
-    """Starts each route from `original`, which the timeouts of idle traffic must not change."""
-
-    def __init__(self, context: NodeContext, original: ShardDirectory) -> None:
-        super().__init__(context)
-        self._original = original
-
-    def get_route(self, shard: int) -> ShardRoute:
-        if shard not in self._routes:
-            self._routes[shard] = copy.deepcopy(self._original.get_route(shard))
-        return self._routes[shard]
-
-
 class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def __init__(
         self,
@@ -90,7 +76,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         geometry: GeometryWriter,
         directory: ShardDirectory,
     ) -> None:
-        directory = _DirectoryCopy(context, directory)
+        directory = DirectoryCopy(context, directory)
         reader = TileReader(context, directory, geometry.versions, Quality.EVIDENCE, cache_bytes=0)
         super().__init__(context, directory, reader)
         self._evidence = evidence

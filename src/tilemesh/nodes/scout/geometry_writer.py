@@ -1,6 +1,7 @@
 """Writes a scout's surface, free space and retractions."""
 
 import math
+from collections.abc import Callable
 from typing import Final
 
 from tilemesh.model.field.views import TileView
@@ -35,6 +36,7 @@ class GeometryWriter(TileWriter[Delta]):
         self._evidence = evidence
         self._forecast = forecast
         self._revalidator = revalidator
+        self.view_observer: Callable[[float, int, TileView], None] = lambda *_: None
 
     def estimate_unwritten_area(self, tile: int) -> float:
         """Return the m2 of `tile` that the map may lack; infinite while a delta is unresolved."""
@@ -73,6 +75,7 @@ class GeometryWriter(TileWriter[Delta]):
 
     def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> Delta | None:
         self._revalidator.record_read(tile, version)
+        self.view_observer(now, tile, base)
         if not (self._check_novelty(now, tile, base) or self._context.plan.send_redundant):
             return None
         if delta := self._evidence.fit_delta(tile, version, base):

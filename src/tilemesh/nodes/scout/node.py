@@ -19,6 +19,7 @@ from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
+from tilemesh.nodes.scout.verification_writer import VerificationWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass, WriteSchedule
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import FlightPhase, Platform, SensorFrame
@@ -36,6 +37,8 @@ _DROPOUT_S: Final = 20.0
 _FRAME_TIMEOUT_S: Final = 5.0
 _OPEN_BUFFER_COUNT: Final = 32
 """About the tiles around the scout, which are packed only as the last resort before shedding."""
+_OPEN_PAGE_COUNT: Final = 16
+"""The same for the pages of floor to verify."""
 
 
 class Scout(MeshNode):
@@ -55,6 +58,13 @@ class Scout(MeshNode):
         self._appearance = AppearanceWriter(
             self._context, self._evidence, self._writer, self._directory
         )
+        self._verification = VerificationWriter(
+            self._context,
+            self._evidence.ledger,
+            self._directory,
+            self._writer.versions,
+        )
+        self._writer.view_observer = self._verification.record_view
         self._backlog = Backlog(self._evidence, self._writer)
         self._tick_s = self._schedule.sensed_s = now
         self._attached_s = math.inf
@@ -77,6 +87,7 @@ class Scout(MeshNode):
         observer = partial(self._appearance.add_samples, now)
         tiles = self._evidence.add_frame(now, frame, observer, self._is_in_transit())
         self._revalidator.record_seen_tiles(tiles)
+        self._verification.add_frame(now, frame)
         self._enforce_memory_limit(now)
 
     def _is_in_transit(self) -> bool:
@@ -94,6 +105,7 @@ class Scout(MeshNode):
                 evidence.pack_buffer(_OPEN_BUFFER_COUNT)
                 or evidence.drop_redundant_tile(now)
                 or appearance.release_bulk()
+                or self._verification.store.release_page(_OPEN_PAGE_COUNT)
             ):
                 continue
             has_evicted = evidence.evict_cache_entry()
@@ -104,6 +116,8 @@ class Scout(MeshNode):
                 or evidence.pack_buffer()
                 or self._appearance.release_withheld_evidence()
                 or self._writer.release_withheld_evidence()
+                or self._verification.store.release_page()
+                or self._verification.release_memory()
                 or appearance.release_memory()
             )
             # With a link, the replies in flight may be coded against the bases.
@@ -127,16 +141,19 @@ class Scout(MeshNode):
             self._context.reporter.handle_message(now, source, message)
             self._enforce_memory_limit(now)
             return
-        if isinstance(message, PriorityRegion):
+        if isinstance(message, PriorityRegion) and message.verifies_floor:
+            self._verification.request_tiles(message.list_tiles(self._context.plan.grid))
+        elif isinstance(message, PriorityRegion):
             self._appearance.record_region(now, message)
         self._writer.handle_message(now, source, message)
         self._appearance.handle_message(now, source, message)
+        self._verification.handle_message(now, source, message)
         self._tick_s = min(self._tick_s, now + _REPLY_TICK_S)
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
         self._context.reporter.poll(now)
-        for writer in (self._writer, self._appearance):
+        for writer in (self._writer, self._verification, self._appearance):
             if writer.has_replies:
                 writer.process_reply(now)
                 self._enforce_memory_limit(now)
@@ -158,11 +175,17 @@ class Scout(MeshNode):
                 self._point_exchange.poll(now)
             else:
                 self._revalidate_tiles(now)
+            self._verification.poll(now)
+            self._verification.start_writes(now, self._schedule.has_permit(now))
             self._appearance.poll(now)
             self._enforce_memory_limit(now)
 
     def get_deadline(self) -> float:
-        if self._writer.has_replies or self._appearance.has_replies:
+        if (
+            self._writer.has_replies
+            or self._appearance.has_replies
+            or self._verification.has_replies
+        ):
             return -math.inf
         deadline_s = min(self._mesh.get_deadline(), self._context.reporter.deadline_s)
         return min(deadline_s, self._tick_s, self._appearance.training_s)
@@ -174,6 +197,7 @@ class Scout(MeshNode):
             + self._evidence.nbytes
             + self._writer.nbytes
             + self._appearance.nbytes
+            + self._verification.nbytes
             + self._directory.nbytes
             + self._forecast.nbytes
             + self._revalidator.nbytes
@@ -182,7 +206,7 @@ class Scout(MeshNode):
     def get_status(self) -> dict[str, Any]:
         evidence = self._evidence
         has_work = any(map(evidence.has_unwritten_gain, evidence.pending.values()))
-        has_work = has_work or not self._appearance.is_drained
+        has_work = has_work or not (self._appearance.is_drained and self._verification.is_drained)
         if evidence.pending and (localizer := self._context.platform.localizer):
             has_work = has_work or localizer.is_match_pending
         return {
@@ -206,6 +230,7 @@ class Scout(MeshNode):
         elif was_attached:
             self._writer.suspend_writes()
             self._appearance.suspend_writes()
+            self._verification.suspend_writes()
 
     def _start_writes(self, now: float) -> None:
         """Start the batches that are due, the one with the most new surface per hop first."""

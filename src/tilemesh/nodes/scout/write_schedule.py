@@ -60,6 +60,8 @@ class WriteClass(Enum):
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
     APPEARANCE = (TrafficClass.BACKLOG, 0, 1, REDUNDANT_PRIORITY)
     """Bulk. It has waited for a permit, so it is not idle traffic, which one busy relay starves."""
+    VERIFICATION = (TrafficClass.BACKLOG, 1, 8, REDUNDANT_PRIORITY)
+    """It has waited for a permit too, and precedes bulk."""
     REGION = (TrafficClass.DELTA, 0, 4, 8)
     """Markings, and appearance in the operator's priority region."""
 
@@ -117,6 +119,9 @@ class WriteSchedule:
 
     def is_sensing(self, now: float) -> bool:
         return now - self.sensed_s <= _SENSOR_STOPPED_S
+
+    def has_permit(self, now: float) -> bool:
+        return not self._is_map_growing(now)
 
     def is_memory_low(self, now: float) -> bool:
         return now - self.low_memory_s <= _LOW_MEMORY_S

@@ -11,16 +11,17 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, Floats
 
-_BACKGROUND_FACTOR: Final = 1.15
-"""The least ratio between the depth on both sides of a thin object and its own."""
 _REACH_PIXELS: Final = 4
 _SLOPE: Final = 1.5
 """Two returns of one object differ in depth by at most this many times their lateral distance."""
 
 
 @compile_kernel
-def count_thin_support(depth: Floats, focal_length: float) -> Bytes:
-    """Return, for each thin return, how many others near it can be of the same object; else 0."""
+def count_thin_support(depth: Floats, focal_length: float, background_factor: float) -> Bytes:
+    """Return, for each thin return, how many others near it can be of the same object; else 0.
+
+    `background_factor` is the least ratio between the depth on both sides of a return and its own.
+    """
     height, width = depth.shape
     is_thin, counts = np.zeros(depth.shape, np.bool_), np.zeros(depth.shape, np.uint8)
     for row in range(1, height - 1):
@@ -29,7 +30,7 @@ def count_thin_support(depth: Floats, focal_length: float) -> Bytes:
                 min(depth[row, column - 1], depth[row, column + 1]),
                 min(depth[row - 1, column], depth[row + 1, column]),
             )
-            is_thin[row, column] = 0 < _BACKGROUND_FACTOR * depth[row, column] < background
+            is_thin[row, column] = 0 < background_factor * depth[row, column] < background
     for row, column in np.argwhere(is_thin):
         value = depth[row, column]
         for i in range(max(row - _REACH_PIXELS, 0), min(row + _REACH_PIXELS + 1, height)):

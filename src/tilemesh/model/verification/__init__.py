@@ -1,0 +1,1 @@
+"""Positive evidence that a person can stand on a pixel of floor, from raw returns."""

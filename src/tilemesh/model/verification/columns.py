@@ -1,0 +1,153 @@
+"""A scout's evidence on the space of a person above each pixel of floor.
+
+A *column* is one pixel of one surface. A *page* holds the columns of one tile's footprint whose
+surfaces lie in one *band* of heights. Positions are in metres from the grid's origin.
+"""
+
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
+from tilemesh.model.kernel import Bytes, Integers, Record, Records, as_int
+from tilemesh.model.verification.layer import TILE_PIXELS, Verdict
+
+BAND_M: Final = 1.5
+SLICE_COUNT: Final = 7
+SLICE_M: Final = 0.25
+FIRST_SLICE_M: Final = 0.15
+"""Above the surface. The slices end 0.1 m above a standing person, and 0.15 m above a stooped one
+without the last, which covers the noise of a frame."""
+HORIZON_M: Final = SLICE_M / 2 + 0.05
+"""A slice this near to the camera's height is not swept: a level bar at that height stays between
+the same two rows, wherever the camera moves."""
+MAX_STEP_M: Final = 0.42
+SWEEPS_PER_HIT: Final = 32
+"""The unit of `sweeps`: this many are one expected hit on a bar of 20 mm."""
+MIN_SWEEPS: Final = 3 * SWEEPS_PER_HIT // 2
+MIN_BARRIER_SCORE: Final = 8
+MIN_PASS_SCORE: Final = 5
+
+COLUMN_DTYPE: Final = np.dtype(
+    [
+        ("z", np.float32),  # NaN if the column does not exist.
+        ("sweeps", np.int8, SLICE_COUNT),  # Negative after a hit.
+        ("frame_count", np.uint8),  # With returns from the surface. If 0, `z` is a neighbour's.
+        ("return_count", np.uint8),
+        ("central_count", np.uint8),
+        ("attempt_count", np.uint8),  # Frames that had it in range, hidden or not.
+        ("relief_score", np.int8),  # Each score rises with the frames that show its hazard.
+        ("pass_score", np.int8),
+        ("drop_score", np.int8),
+        ("barrier_score", np.int8),
+    ]
+)
+
+_MIN_FRAME_COUNT: Final = 2
+_MIN_CENTRAL_COUNT: Final = 2
+_MAX_RETURNS_PER_CENTRAL: Final = 8
+"""The rim and the far wall of a hole give returns near a pixel's border only."""
+_WALL_SLICE_COUNT: Final = 3
+"""A hit in these slices is a wall or a rail, which nobody steps past."""
+_MAX_FLAT_RISE_M: Final = 0.07
+_FLAT, _UNEVEN, _LOW, _CONFINED, _BARRIER, _DROP = map(int, list(Verdict)[1:])
+
+
+class Window(NamedTuple):
+    """The pages around one position."""
+
+    columns: Records
+    """(page, x, y)"""
+    pages: Integers
+    """By tile x, tile y and band from `first_key`; -1 if there is none."""
+    first_key: tuple[int, int, int]
+
+
+@compile_inline_kernel
+def get_band(z: float) -> int:
+    """Floors of generated buildings lie in the middle of a band, and so need one page."""
+    return int(np.floor(z / BAND_M + 0.5))
+
+
+@compile_inline_kernel
+def get_page(window: Window, x: int, y: int, band: int) -> int:
+    """Return the page of the pixel (x, y) in `band`, or -1."""
+    i, j = x // TILE_PIXELS - window.first_key[0], y // TILE_PIXELS - window.first_key[1]
+    k, shape = band - window.first_key[2], window.pages.shape
+    if 0 <= i < shape[0] and 0 <= j < shape[1] and 0 <= k < shape[2]:
+        return as_int(window.pages[i, j, k])
+    return -1
+
+
+@compile_inline_kernel
+def find_page(window: Window, x: int, y: int, z: float, tolerance_m: float) -> int:
+    """Return a page whose column at the pixel (x, y) is within `tolerance_m` of `z`, or -1."""
+    for band in range(get_band(z - tolerance_m), get_band(z + tolerance_m) + 1):
+        page = get_page(window, x, y, band)
+        if page >= 0:
+            column = window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS]
+            if abs(column.z - z) <= tolerance_m:
+                return page
+    return -1
+
+
+@compile_inline_kernel
+def is_supported(column: Record) -> bool:
+    central_count = as_int(column.central_count)
+    return bool(
+        column.frame_count >= _MIN_FRAME_COUNT
+        and central_count >= _MIN_CENTRAL_COUNT
+        and central_count * _MAX_RETURNS_PER_CENTRAL >= column.return_count
+        and column.pass_score <= 0
+    )
+
+
+@compile_inline_kernel
+def get_least_sweeps(column: Record, slice_count: int) -> int:
+    least = as_int(column.sweeps[0])
+    for index in range(1, slice_count):
+        least = min(least, as_int(column.sweeps[index]))
+    return least
+
+
+@compile_inline_kernel
+def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
+    """A verified pixel needs support or a wall in all eight neighbours.
+
+    Noise moves returns by several centimetres, so a pixel can seem supported up to its centre.
+    """
+    if column.drop_score >= MIN_PASS_SCORE:
+        return _DROP
+    if column.barrier_score >= MIN_BARRIER_SCORE:
+        return _BARRIER
+    sweeps, top_sweeps = get_least_sweeps(column, SLICE_COUNT - 1), column.sweeps[SLICE_COUNT - 1]
+    if sweeps < 0:
+        return _CONFINED
+    if sweeps < MIN_SWEEPS or 0 <= top_sweeps < MIN_SWEEPS or not is_supported(column):
+        return 0
+    is_uneven = column.relief_score > 0
+    for i in range(x - 1, x + 2):
+        for j in range(y - 1, y + 2):
+            page = find_page(window, i, j, float(column.z), MAX_STEP_M)
+            if page < 0:
+                return 0
+            other = window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS]
+            if get_least_sweeps(other, _WALL_SLICE_COUNT) >= 0:
+                if not is_supported(other):
+                    return 0
+                is_uneven |= abs(other.z - column.z) > _MAX_FLAT_RISE_M
+    if top_sweeps < 0:
+        return _LOW
+    return _UNEVEN if is_uneven else _FLAT
+
+
+@compile_kernel
+def judge_page(window: Window, page: int, tile_x: int, tile_y: int) -> Bytes:
+    """Return the `Verdict` of each column."""
+    values = np.zeros((TILE_PIXELS, TILE_PIXELS), np.uint8)
+    for i, j in np.ndindex(values.shape):
+        column = window.columns[page, i, j]
+        if not np.isnan(column.z):
+            x, y = tile_x * TILE_PIXELS + i, tile_y * TILE_PIXELS + j
+            values[i, j] = _judge_column(window, column, x, y)
+    return values

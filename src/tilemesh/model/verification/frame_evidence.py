@@ -1,0 +1,353 @@
+"""Adds one depth image to the columns around the camera.
+
+Returns give support from above, and hits in a person's space. Rays that cross a slice of that space
+*sweep* it, by the probability that they would have hit a bar of 20 mm there.
+"""
+
+import math
+from typing import Final, NamedTuple
+
+import numpy as np
+
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
+from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int
+from tilemesh.model.verification.columns import (
+    FIRST_SLICE_M,
+    HORIZON_M,
+    MAX_STEP_M,
+    MIN_BARRIER_SCORE,
+    MIN_PASS_SCORE,
+    MIN_SWEEPS,
+    SLICE_COUNT,
+    SLICE_M,
+    SWEEPS_PER_HIT,
+    Window,
+    find_page,
+    get_band,
+    get_page,
+)
+from tilemesh.model.verification.layer import TILE_PIXELS
+from tilemesh.protocol.geometry import Vector
+
+BAR_M: Final = 0.02
+AGREEMENT_FACTOR: Final = 1.06
+"""Two depths within this ratio are one surface, and a return this far before both sides is thin."""
+PIXEL_OPERATIONS: Final = 260
+COLUMN_OPERATIONS: Final = 250
+
+_IGNORED, _SURFACE, _GROUND, _PAIRED, _THIN = range(5)
+"""Kinds of return. Two outliers can form a pair, so a paired return only raises a doubt."""
+_TOP_M: Final = FIRST_SLICE_M + SLICE_COUNT * SLICE_M
+_GROUND_TOLERANCE_M: Final = 0.2
+_SAME_SURFACE_M: Final = 0.3
+_MIN_CAMERA_HEIGHT_M: Final = 0.4
+_CENTRAL_HALF_WIDTH: Final = 0.3
+"""In pixels."""
+_MAX_FLAT_RANGE_M: Final = 0.09
+_PROBE_DEPTH_M: Final = 0.15
+_PASS_DEPTH_M: Final = 0.25
+_DROP_DEPTH_M: Final = 0.55
+"""A ray that is `_PROBE_DEPTH_M` under a pixel's centre counts if it ends this far under it."""
+_MAX_HIT_PROBABILITY: Final = 0.5
+_MAX_SWEEPS: Final = 3 * MIN_SWEEPS // 2
+_MAX_FRAME_WEIGHT: Final = 12
+
+_TOTAL_DTYPE: Final = np.dtype(
+    [
+        ("sum", np.int16),  # Heights are in centimetres above the column's surface.
+        ("low", np.int8),
+        ("high", np.int8),
+        ("return_count", np.uint8),
+        ("central_count", np.uint8),
+        ("surface_count", np.uint8),
+        ("thin_count", np.uint8),
+        ("surface_slices", np.uint8),  # Bit sets.
+        ("thin_slices", np.uint8),
+        ("paired_slices", np.uint8),
+    ]
+)
+
+
+class Camera(NamedTuple):
+    position: Vector
+    rotation: Floats
+    intrinsics: tuple[float, float, float, float]
+    max_distance_m: float
+    """Horizontal. A return from farther away is no evidence."""
+    pixel_m: float
+
+
+@compile_inline_kernel
+def _get_ray(camera: Camera, row: int, column: int) -> Vector:
+    """Return the offset from the camera per metre of depth."""
+    fx, fy, cx, cy = camera.intrinsics
+    u, v, r = (column - cx) / fx, (row - cy) / fy, camera.rotation
+    return (
+        r[0, 0] * u + r[0, 1] * v + r[0, 2],
+        r[1, 0] * u + r[1, 1] * v + r[1, 2],
+        r[2, 0] * u + r[2, 1] * v + r[2, 2],
+    )
+
+
+@compile_inline_kernel
+def _project_offset(camera: Camera, dx: float, dy: float, dz: float) -> Vector:
+    """Return the row, the column and the depth."""
+    (fx, fy, cx, cy), r = camera.intrinsics, camera.rotation
+    depth = max(r[0, 2] * dx + r[1, 2] * dy + r[2, 2] * dz, 1e-3)
+    row = cy + fy * (r[0, 1] * dx + r[1, 1] * dy + r[2, 1] * dz) / depth
+    return row, cx + fx * (r[0, 0] * dx + r[1, 0] * dy + r[2, 0] * dz) / depth, depth
+
+
+@compile_inline_kernel
+def _locate_return(camera: Camera, depth: Floats, row: int, column: int) -> Vector:
+    """Return x and y in pixels, and z."""
+    ray, (x, y, z), value = _get_ray(camera, row, column), camera.position, depth[row, column]
+    scale = 1 / camera.pixel_m
+    return (x + value * ray[0]) * scale, (y + value * ray[1]) * scale, z + value * ray[2]
+
+
+@compile_inline_kernel
+def _faces_up(camera: Camera, depth: Floats, row: int, column: int) -> bool:
+    """Return whether the readings before and after a return lie in order on a slope under 45°."""
+    is_upright = abs(camera.rotation[2, 1]) >= abs(camera.rotation[2, 0])
+    i, j = int(is_upright), int(not is_upright)
+    first_step = last_step = 1
+    if depth[row - i, column - j] == 0 and min(row - i, column - j) > 0:
+        first_step = 2
+    if depth[row + i, column + j] == 0 and row + 2 < len(depth) and column + 2 < depth.shape[1]:
+        last_step = 2
+    value, before = depth[row, column], depth[row - first_step * i, column - first_step * j]
+    after = depth[row + last_step * i, column + last_step * j]
+    is_ordered = (value - before) * (value - after) < (0.02 * value) ** 2
+    if not (0 < before < np.inf and 0 < after < np.inf and is_ordered):
+        return False
+    first = _get_ray(camera, row - first_step * i, column - first_step * j)
+    last = _get_ray(camera, row + last_step * i, column + last_step * j)
+    dx, dy = after * last[0] - before * first[0], after * last[1] - before * first[1]
+    return bool((after * last[2] - before * first[2]) ** 2 < dx * dx + dy * dy)
+
+
+@compile_kernel
+def classify_returns(
+    camera: Camera, depth: Floats, kinds: Bytes, window: Window, is_needed: Bytes
+) -> None:
+    """Replace the thin support in `kinds` by each return's kind, and mark the pages of ground."""
+    height, width = depth.shape
+    for row in range(1, height - 1):
+        for column in range(1, width - 1):
+            value, ray, support = depth[row, column], _get_ray(camera, row, column), 0
+            if not 0 < value**2 * (ray[0] ** 2 + ray[1] ** 2) < camera.max_distance_m**2:
+                kinds[row, column] = _IGNORED
+                continue
+            if kinds[row, column]:
+                kinds[row, column] = _PAIRED if kinds[row, column] == 1 else _THIN
+                continue
+            for i in range(row - 1, row + 2):
+                for j in range(column - 1, column + 2):
+                    support += value / AGREEMENT_FACTOR < depth[i, j] < value * AGREEMENT_FACTOR
+            if support < 3:  # With the return itself.
+                continue
+            kinds[row, column] = _SURFACE
+            if value * ray[2] < -_MIN_CAMERA_HEIGHT_M and _faces_up(camera, depth, row, column):
+                kinds[row, column] = _GROUND
+                x, y, z = _locate_return(camera, depth, row, column)
+                i = math.floor(x) // TILE_PIXELS - window.first_key[0]
+                j = math.floor(y) // TILE_PIXELS - window.first_key[1]
+                k = get_band(z) - window.first_key[2]
+                if 0 <= i < is_needed.shape[0] and 0 <= j < is_needed.shape[1] and k >= 0:
+                    is_needed[i, j, k] = min(is_needed[i, j, k] + 1, 255)
+
+
+@compile_inline_kernel
+def _start_column(column: Record, z: float) -> None:
+    column.z = z
+    column.frame_count = column.return_count = column.central_count = 0
+    column.relief_score = column.pass_score = column.drop_score = column.barrier_score = 0
+    for index in range(SLICE_COUNT):
+        column.sweeps[index] = 0
+
+
+@compile_inline_kernel
+def _create_columns(window: Window, x: int, y: int, z: float) -> None:
+    """Start a column for new ground, and one in each empty adjacent pixel, which tests for a drop.
+
+    Of two surfaces in one band, the lower is the floor.
+    """
+    page = find_page(window, x, y, z, _SAME_SURFACE_M)
+    if page >= 0 and window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS].frame_count > 2:
+        return
+    for i in range(x - 1, x + 2):
+        for j in range(y - 1, y + 2):
+            page = get_page(window, i, j, get_band(z))
+            if page >= 0 and find_page(window, i, j, z, _SAME_SURFACE_M) < 0:
+                column = window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS]
+                is_replaced = i == x and j == y and (z < column.z or column.frame_count == 0)
+                if np.isnan(column.z) or is_replaced:
+                    _start_column(column, z)
+
+
+@compile_inline_kernel
+def _add_return(
+    window: Window, totals: Records, x: int, y: int, z: float, kind: int, is_central: bool
+) -> None:
+    for band in range(get_band(z - _TOP_M - _SAME_SURFACE_M), get_band(z + _SAME_SURFACE_M) + 1):
+        page = get_page(window, x, y, band)
+        if page < 0:
+            continue
+        height = z - window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS].z
+        total = totals[page, x % TILE_PIXELS, y % TILE_PIXELS]
+        if not -_GROUND_TOLERANCE_M < height < _TOP_M:
+            continue
+        slice_bit = 1 << int(max(height - FIRST_SLICE_M, 0) / SLICE_M)
+        if kind == _THIN and height > FIRST_SLICE_M:
+            total.thin_slices |= slice_bit
+            total.thin_count |= is_central and height < _TOP_M - SLICE_M
+        elif kind == _PAIRED and height > FIRST_SLICE_M:
+            total.paired_slices |= slice_bit
+        elif kind <= _GROUND and height > MAX_STEP_M:
+            total.surface_slices |= slice_bit
+            total.surface_count = min(total.surface_count + 1, 255)
+        elif kind <= _GROUND or is_central:
+            height_cm = round(100 * height)
+            total.low, total.high = min(total.low, height_cm), max(total.high, height_cm)
+            if kind == _GROUND and height < _GROUND_TOLERANCE_M and total.return_count < 100:
+                total.sum += height_cm
+                total.return_count += 1
+                total.central_count += is_central
+
+
+@compile_kernel
+def _total_returns(camera: Camera, depth: Floats, kinds: Bytes, window: Window) -> Records:
+    totals = np.zeros(window.columns.shape, _TOTAL_DTYPE)
+    totals["low"][:], totals["high"][:] = 127, -127
+    for row, column in np.ndindex(depth.shape):
+        if kinds[row, column] == _GROUND:
+            x, y, z = _locate_return(camera, depth, row, column)
+            _create_columns(window, math.floor(x), math.floor(y), z)
+    for row, column in np.ndindex(depth.shape):
+        kind = as_int(kinds[row, column])
+        if kind == _IGNORED:
+            continue
+        x, y, z = _locate_return(camera, depth, row, column)
+        if kind <= _GROUND:
+            is_central = max(abs(x % 1 - 0.5), abs(y % 1 - 0.5)) < _CENTRAL_HALF_WIDTH
+            _add_return(window, totals, math.floor(x), math.floor(y), z, kind, is_central)
+            continue
+        for i in range(-1, 2):  # A bar continues between its returns.
+            for j in range(-1, 2):
+                is_own = i == 0 and j == 0
+                _add_return(window, totals, math.floor(x) + i, math.floor(y) + j, z, kind, is_own)
+    return totals
+
+
+@compile_inline_kernel
+def _raise_score(score: int, is_shown: bool, gain: int, limit: int) -> int:
+    return min(score + gain, limit) if is_shown else max(score - 1, -gain)
+
+
+@compile_inline_kernel
+def _update_support(column: Record, total: Record) -> None:
+    if total.return_count:
+        column.frame_count = min(column.frame_count + 1, _MAX_FRAME_WEIGHT)
+        column.z += total.sum / total.return_count / 100 / column.frame_count
+        if column.return_count > 150:
+            column.return_count, column.central_count = (
+                column.return_count // 2,
+                column.central_count // 2,
+            )
+        column.return_count += total.return_count
+        column.central_count += total.central_count
+    is_uneven = as_int(total.high) - as_int(total.low) > 100 * _MAX_FLAT_RANGE_M
+    if is_uneven or total.return_count > 2:
+        column.relief_score = _raise_score(as_int(column.relief_score), is_uneven, 3, 12)
+
+
+@compile_inline_kernel
+def _probe_floor(camera: Camera, depth: Floats, column: Record, dx: float, dy: float) -> None:
+    """Test whether the ray towards a point under the pixel's centre continues past that point."""
+    dz = column.z - camera.position[2]
+    row, image_column, _ = _project_offset(camera, dx, dy, dz - _PROBE_DEPTH_M)
+    i, j = round(row), round(image_column)
+    if not (dz < 0 and 0 <= i < depth.shape[0] and 0 <= j < depth.shape[1] and depth[i, j] > 0):
+        return
+    height = depth[i, j] * _get_ray(camera, i, j)[2] - dz
+    if height < _GROUND_TOLERANCE_M:  # Otherwise something hides the floor.
+        limit = 2 * MIN_PASS_SCORE
+        is_pass, is_drop = height < -_PASS_DEPTH_M, -np.inf <= height < -_DROP_DEPTH_M
+        column.pass_score = _raise_score(as_int(column.pass_score), is_pass, 3, limit)
+        column.drop_score = _raise_score(as_int(column.drop_score), is_drop, 3, limit)
+
+
+@compile_inline_kernel
+def _measure_sweep(camera: Camera, depth: Floats, dx: float, dy: float, dz: float) -> int:
+    """Return the sweeps of the slice whose centre is at an offset from the camera."""
+    row, column, slice_depth = _project_offset(camera, dx, dy, dz)
+    scale = min(camera.intrinsics[0], camera.intrinsics[1]) / slice_depth
+    radius = scale * SLICE_M / 2
+    if not (radius <= row <= depth.shape[0] - 1 - radius and 1 <= column <= depth.shape[1] - 2):
+        return 0
+    if abs(dz) < HORIZON_M and scale * BAR_M < 1:
+        return 0
+    open_count, limit = 0, slice_depth + camera.pixel_m / 4
+    for index in range(4):
+        i = round(row + radius * (index // 2 - 0.5))
+        j = round(column + scale * camera.pixel_m * (index % 2 - 0.5) / 2)
+        open_count += depth[i, min(max(j, 0), depth.shape[1] - 1)] > limit
+    hit_probability = min(scale * BAR_M, _MAX_HIT_PROBABILITY) * open_count / 4
+    return round(-SWEEPS_PER_HIT * math.log(1 - hit_probability))
+
+
+@compile_inline_kernel
+def _update_slices(
+    camera: Camera, depth: Floats, column: Record, total: Record, offset: Vector, may_sweep: bool
+) -> bool:
+    """Return whether any slice was swept. `offset` is that of the surface from the camera."""
+    hit_slices = total.thin_slices | (total.surface_slices if total.surface_count > 1 else 0)
+    is_swept = False
+    for index in range(SLICE_COUNT):
+        if hit_slices >> index & 1:
+            column.sweeps[index] = -MIN_SWEEPS // 2
+        elif total.paired_slices >> index & 1:
+            column.sweeps[index] = min(column.sweeps[index], MIN_SWEEPS // 4)
+        elif may_sweep:
+            dz = offset[2] + FIRST_SLICE_M + (index + 0.5) * SLICE_M
+            sweeps = _measure_sweep(camera, depth, offset[0], offset[1], dz)
+            column.sweeps[index] = min(column.sweeps[index] + sweeps, _MAX_SWEEPS)
+            is_swept |= sweeps > 0
+    return is_swept
+
+
+@compile_kernel
+def add_returns(
+    camera: Camera, depth: Floats, kinds: Bytes, window: Window, keys: Integers, is_moved: bool
+) -> Integers:
+    """Return each page's count of columns in view. `keys` has each page's tile x and y.
+
+    Unless the camera `is_moved`, its rays repeat those of the last frame, and sweep nothing.
+    """
+    totals = _total_returns(camera, depth, kinds, window)
+    counts = np.zeros(len(keys), np.int64)
+    for page in window.pages.ravel():
+        for i, j in np.ndindex(TILE_PIXELS * (page >= 0), TILE_PIXELS):
+            column, total = window.columns[page, i, j], totals[page, i, j]
+            dx = (keys[page, 0] * TILE_PIXELS + i + 0.5) * camera.pixel_m - camera.position[0]
+            dy = (keys[page, 1] * TILE_PIXELS + j + 0.5) * camera.pixel_m - camera.position[1]
+            distance_m = math.sqrt(dx * dx + dy * dy)
+            if np.isnan(column.z) or distance_m > camera.max_distance_m + 2 * camera.pixel_m:
+                continue
+            _update_support(column, total)
+            is_near = distance_m < camera.max_distance_m - camera.pixel_m
+            if is_near:
+                _probe_floor(camera, depth, column, dx, dy)
+            offset = dx, dy, float(column.z) - camera.position[2]
+            is_swept = _update_slices(camera, depth, column, total, offset, is_near and is_moved)
+            row, image_column, _ = _project_offset(camera, dx, dy, offset[2] + 1)
+            if is_near and 0 <= row < depth.shape[0] and 0 <= image_column < depth.shape[1]:
+                column.attempt_count = min(column.attempt_count + 1 + is_swept, 255)
+            if is_swept or total.thin_count:
+                score, limit = as_int(column.barrier_score), 4 * MIN_BARRIER_SCORE
+                column.barrier_score = (
+                    min(score + 6, limit) if total.thin_count else max(score - 1, 0)
+                )
+            counts[page] += is_swept or total.high > -127 or total.surface_count > 0
+    return counts

@@ -1,0 +1,62 @@
+"""What the unfinished columns lack, from which a scout plans its views."""
+
+from typing import Final
+
+import numpy as np
+
+from tilemesh.kernels import compile_kernel
+from tilemesh.model.kernel import Integers, Records, as_int
+from tilemesh.model.verification.columns import (
+    MIN_SWEEPS,
+    SLICE_COUNT,
+    get_least_sweeps,
+    is_supported,
+)
+from tilemesh.model.verification.layer import TILE_PIXELS
+from tilemesh.protocol.geometry import Vector
+
+NEED_DTYPE: Final = np.dtype(
+    [
+        ("position", np.float32, 3),  # On the floor, in world coordinates.
+        ("weight", np.float32),  # About the count of columns that a view can finish.
+        ("deficits", np.uint8, 1 + SLICE_COUNT),  # Of support, then of each slice, in sweeps.
+    ]
+)
+NEED_OPERATIONS: Final = 30 * TILE_PIXELS**2
+"""Per page."""
+MAX_ATTEMPT_COUNT: Final = 60
+"""A column that has been in view this often may be hidden or beside a hole, and is given up."""
+
+_SIDE: Final = 2
+_SUPPORT_DEFICIT: Final = MIN_SWEEPS // 2
+
+
+@compile_kernel
+def list_needs(columns: Records, keys: Integers, origin: Vector, pixel_m: float) -> Records:
+    """Return one need for each square of `_SIDE` pixels that has an unfinished column."""
+    side_count = TILE_PIXELS // _SIDE
+    needs, count = np.zeros(len(keys) * side_count**2, NEED_DTYPE), 0
+    for page, x, y in np.ndindex(len(keys), side_count, side_count):
+        need = needs[count]
+        for index in range(_SIDE**2):
+            i, j = _SIDE * x + index // _SIDE, _SIDE * y + index % _SIDE
+            column = columns[page, i, j]
+            if np.isnan(column.z) or column.attempt_count >= MAX_ATTEMPT_COUNT:
+                continue
+            if column.pass_score > 2 or get_least_sweeps(column, SLICE_COUNT - 1) < 0:
+                continue
+            deficit = 0 if is_supported(column) else _SUPPORT_DEFICIT
+            need.deficits[0] = max(need.deficits[0], deficit)
+            for k in range(SLICE_COUNT):
+                missing = MIN_SWEEPS - as_int(column.sweeps[k]) if column.sweeps[k] >= 0 else 0
+                need.deficits[k + 1], deficit = (
+                    max(need.deficits[k + 1], missing),
+                    max(deficit, missing),
+                )
+            if deficit:
+                need.weight += 1 - column.attempt_count / MAX_ATTEMPT_COUNT
+                need.position[0] = origin[0] + (keys[page, 0] * TILE_PIXELS + i + 0.5) * pixel_m
+                need.position[1] = origin[1] + (keys[page, 1] * TILE_PIXELS + j + 0.5) * pixel_m
+                need.position[2] = origin[2] + column.z
+        count += need.weight > 0
+    return needs[:count].copy()
