@@ -128,7 +128,8 @@ def check_run(run_directory, times_s, target_count):
             for floor, x, y in targets[body]:
                 route = tablet_map.find_route(snapshot, body, floor, x, y)
                 counts[route.reason or "found"] += 1
-                counts["flagged as beside a drop"] += route.ledge is not None
+                counts["flagged as beside a drop"] += bool(route.drop_stretches)
+                counts["verified"] += route.is_verified
                 if route.reason == "no_connection" and body.traveler == "person":
                     other = replace(body, crosses_bridges=True)
                     reason = tablet_map.find_route(snapshot, other, floor, x, y).reason

@@ -1,6 +1,8 @@
 """Seeded buildings with shafts, trenches, holes, slopes, rails, beams, split levels and roof decks.
 
 Each is a hall of 18 x 12 m, made of boxes at random sizes, and turned and shifted against the grid.
+A *field* building also has grids, rails of 20 mm, beams and fallen slabs, and its swarm explores
+with the sensor of the field scenarios.
 """
 
 import itertools
@@ -13,6 +15,10 @@ from tilemesh import api
 LAYOUTS = ("dock", "sloping deck", "split level", "roof deck")
 LENGTH_M, WIDTH_M = 18, 12
 RAMP_WIDTH_M = 2.4
+BAR_M = 0.02
+FIELD_KEYS = (
+    'navigation = "explore"\n[sensor]\nattitude_noise_deg = 0.5\ndropout = 0.05\noutliers = 0.005\n'
+)
 
 
 def get_layout(seed):
@@ -115,8 +121,56 @@ def draw_split_level(random):
     return boxes, [0, rise_m, top_m]
 
 
-def create_scenario(directory, seed):
-    """Write the building of `seed` into `directory`, and return its scenario."""
+def create_grid(hole, pitch_m, width_m, depth_m, is_crossed):
+    """Return the bars over the rectangle `hole`, whose tops are level with the ground."""
+    x0, y0, x1, y1 = hole
+    xs, ys = (
+        np.arange(low + pitch_m, high - width_m, pitch_m) for low, high in (hole[::2], hole[1::2])
+    )
+    return [create_box(x, y0, -depth_m, x + width_m, y1, 0) for x in xs] + [
+        create_box(x0, y, -depth_m, x1, y + width_m, 0) for y in ys if is_crossed
+    ]
+
+
+def place_boxes(random, boxes):
+    """Turn `boxes` about the origin, and move them to a random position on the ground floor."""
+    transform = trimesh.transformations.rotation_matrix(random.uniform(0, 2 * np.pi), (0, 0, 1))
+    transform[:2, 3] = random.uniform((3, 3), (12, 10))
+    return [box.apply_transform(transform) for box in boxes]
+
+
+def draw_rail(random):
+    """Return two posts with one or two rails between them, which may slope."""
+    half_m, heights_m = random.uniform(0.75, 2), random.uniform(0.2, 1.7, random.integers(1, 3))
+    rise_m = random.choice([0, 0, random.uniform(0, 0.8)])
+    boxes = [create_box(-half_m, 0, z, half_m, BAR_M, z + BAR_M, rise_m) for z in heights_m]
+    posts = zip((-half_m, half_m - BAR_M), heights_m.max() + np.array([0, rise_m]), strict=True)
+    return boxes + [create_box(x, 0, 0, x + BAR_M, BAR_M, top_m) for x, top_m in posts]
+
+
+def draw_field_hazards(random, holes, rod_count):
+    """Return grids over some of `holes`, rails, a low and a high beam, and two fallen slabs."""
+    boxes = []
+    for hole in [holes[0], *itertools.compress(holes[1:], random.random(len(holes)) < 0.3)]:
+        sizes_m = random.uniform((0.2, BAR_M, BAR_M), (0.45, 0.05, 0.1))
+        boxes += create_grid(hole, *sizes_m, is_crossed=random.random() < 0.5)
+    beam_m, slab_m = random.uniform(1.0, 1.7), random.uniform(0.15, 0.35)
+    groups = [
+        *(draw_rail(random) for _ in range(3)),
+        [create_box(-1.2, 0, 0, 1.2, *random.uniform((0.06, 0.15), (0.3, 0.3)))],
+        [create_box(-1.2, 0, beam_m, 1.2, random.uniform(0.06, 0.2), beam_m + 0.15)],
+        [create_box(-1, -0.7, 0, 1, 0.7, slab_m)],
+        [create_box(-1.2, -0.7, -0.15, 1.2, 0.7, 0.05, random.uniform(0.6, 1.6))],
+        *([create_box(0, 0, 0, BAR_M, BAR_M, random.uniform(0.6, 1.5))] for _ in range(rod_count)),
+    ]
+    return boxes + [box for group in groups for box in place_boxes(random, group)]
+
+
+def create_scenario(directory, seed, is_field=False, rod_count=0):
+    """Write the building of `seed` into `directory`, and return its scenario.
+
+    A field building gets `rod_count` upright rods of 20 mm that stand alone.
+    """
     random, layout = np.random.default_rng(seed), get_layout(seed)
     if layout == "dock":
         boxes, levels_m = draw_dock(random)
@@ -126,7 +180,11 @@ def create_scenario(directory, seed):
         boxes, levels_m = draw_upper_deck(random, has_roof=layout == "sloping deck")
     outline = (*-random.uniform((3.5, 0.5), (4, 1)), LENGTH_M + 0.5, WIDTH_M + 0.5)
     depth_m = random.uniform(1, 3)
-    boxes += create_deck(outline, -depth_m, 0, draw_holes(random, (2.5, 6.3, 10.1), (3.6, 7)))
+    holes = draw_holes(random, (2.5, 6.3, 10.1), (3.6, 7))
+    if is_field:
+        holes.insert(0, (0.4, 2.2, *random.uniform((1.4, 3.4), (2.3, 4.5))))
+        boxes += draw_field_hazards(random, holes, rod_count)
+    boxes += create_deck(outline, -depth_m, 0, holes)
     boxes += create_deck(outline, -depth_m - 0.2, -depth_m, [])
     transform = trimesh.transformations.rotation_matrix(
         random.choice([0, *random.uniform(0, 2 * np.pi, 2)]), (0, 0, 1)
@@ -135,8 +193,8 @@ def create_scenario(directory, seed):
     trimesh.util.concatenate(boxes).apply_transform(transform).export(directory / "site.ply")
     entrance = (transform @ (-2, 6, 1, 1))[:3].tolist()
     (directory / "site.toml").write_text(
-        f"duration_s = 70\ndrain_s = 20\n"
-        f"[swarm]\ndrones = {6 + 2 * len(levels_m)}\nhotspot_drones = 0\n"
+        f"duration_s = {130 if is_field else 70}\ndrain_s = 20\n"
+        f"[swarm]\ndrones = {6 + 2 * len(levels_m)}\nhotspot_drones = 0\n{FIELD_KEYS * is_field}"
         f'[building]\nkind = "mesh"\npath = "site.ply"\nup_axis = "z"\nscale = 1\n'
         f"entrance = {entrance}\n"
     )

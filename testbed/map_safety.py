@@ -1,4 +1,8 @@
-"""Compares the tablet's plans, ROS maps and routes with ray casts into the true building."""
+"""Compares the tablet's plans, ROS maps and routes with ray casts into the true building.
+
+A count that starts with "unsafe" is of something that the tablet calls verified, and must be 0. One
+that starts with "mapped only" is of an error in floor that it shows as unverified.
+"""
 
 from collections import Counter
 
@@ -7,6 +11,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 
 from testbed.walkable_space import RAY_OFFSET_M, list_reachable_points
 from tilemesh.graphics.triangles import compute_area_vectors
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports.occupancy_maps import mark_drivable_pixels
@@ -19,11 +24,15 @@ from tilemesh.world.world import load_building
 LIFT_M = 0.45
 """Rays start this far above a mapped floor."""
 DROP_M = 0.65
+MAX_STEP_M = 0.5
 KERB_M = 0.15
-HEADROOM_TOLERANCE_M = 0.15
+HEADROOM_TOLERANCE_M = 0.05
+"""Of floor that is only mapped. Verified floor has none."""
 PIXEL_M = 0.25
 LEDGE_M = 0.5 - PIXEL_M / 2
 """The stated distance from drops, less the rounding of an edge to pixels."""
+SAMPLE_OFFSETS_M = 0.018 * (np.argwhere(np.ones((13, 13, 1))) - (6, 6, 0))
+"""Rays at these hit each bar of 20 mm that is more than 17 mm inside a pixel."""
 ANGLES = np.arange(16) * np.pi / 8
 DIRECTIONS = np.column_stack([np.cos(ANGLES), np.sin(ANGLES), 0 * ANGLES])
 
@@ -65,6 +74,33 @@ def mark_near_drops(caster, points, radius_m):
     return np.any(marks, axis=0)
 
 
+def check_verified_pixels(caster, plan, positions):
+    """Test the whole area of each verified pixel, from its true surface up to a person's height."""
+    points, is_drivable = positions[plan.is_verified], mark_drivable_pixels(plan)[plan.is_verified]
+    heights_m = np.where(plan.verdicts == Verdict.LOW, 1.5, 1.8)[plan.is_verified]
+    points[:, 2] -= measure_depths(caster, points).clip(max=LIFT_M)
+    samples, shape = (
+        (points[:, None] + SAMPLE_OFFSETS_M).reshape(-1, 3),
+        (-1, len(SAMPLE_OFFSETS_M)),
+    )
+    depths_m = measure_depths(caster, samples).reshape(shape).clip(max=10)
+    clear_m = (LIFT_M + measure_distances(caster, samples, (0, 0, 1))).reshape(shape).min(axis=1)
+    is_obstructed = clear_m < heights_m
+    for direction in DIRECTIONS:  # A vertical ray inside a wall meets nothing.
+        reach_m = SAMPLE_OFFSETS_M.max() / np.abs(direction).max()
+        is_obstructed |= measure_distances(caster, points, direction, LIFT_M + 0.05) < reach_m
+    is_overstated = plan.headroom_m[plan.is_verified] > measure_headrooms(caster, points)
+    return {
+        "verified pixels": points,
+        "unsafe: verified pixel over a drop": points[depths_m.max(axis=1) > MAX_STEP_M],
+        "unsafe: verified pixel is obstructed": points[is_obstructed],
+        "unsafe: verified pixel overstates its headroom": points[is_overstated],
+        "unsafe: obstacle in a drivable pixel": points[
+            is_drivable & (np.ptp(depths_m, axis=1) > KERB_M)
+        ],
+    }
+
+
 def check_plan(caster, plan, origin):
     """Return the true surface points, or the pixels' positions, by the name of their count."""
     x, y = (np.indices(plan.spaces.shape) + 0.5) * plan.pixel_m
@@ -79,6 +115,7 @@ def check_plan(caster, plan, origin):
     is_flat = (np.ptp(windows, axis=(2, 3)) < 0.02) & (np.abs(true_z - plan.floor.level_m) < 0.16)
     true_z[~is_drivable] = np.nan
     is_marked = np.isin(plan.spaces, (Space.HOLE, Space.BLOCKED))
+    is_verified = plan.is_verified[is_walkable]
     is_edge, is_kerb = np.zeros(len(points), bool), np.zeros_like(is_walkable)
     for direction in DIRECTIONS[::4].round().astype(int):
         shift = -direction[:2]
@@ -87,13 +124,17 @@ def check_plan(caster, plan, origin):
         is_kerb |= true_z - np.roll(true_z, shift, (0, 1)) > KERB_M
     excess_m = plan.headroom_m[is_walkable] - measure_headrooms(caster, points)
     return {
+        **check_verified_pixels(caster, plan, positions),
         "walkable pixels": points,
-        "unsafe: walkable pixel over a drop": points[depths_m > DROP_M],
-        "unsafe: walkable pixel beside an unmarked drop": points[is_edge],
-        "unsafe: pixel overstates its headroom": points[excess_m > HEADROOM_TOLERANCE_M],
+        "unsafe: verified pixel beside an unmarked drop": points[is_edge & is_verified],
+        "mapped only: walkable pixel over a drop": points[depths_m > DROP_M],
+        "mapped only: walkable pixel beside an unmarked drop": points[is_edge & ~is_verified],
+        "mapped only: pixel overstates its headroom": points[excess_m > HEADROOM_TOLERANCE_M],
         "drivable pixels": positions[is_drivable],
         "unsafe: kerb between drivable pixels": positions[is_kerb],
-        "false alarm: flat pixel is not drivable": positions[is_flat & ~is_drivable],
+        "false alarm: flat verified pixel is not drivable": positions[
+            is_flat & plan.is_verified & ~is_drivable
+        ],
     }
 
 
@@ -104,12 +145,22 @@ def check_decks(caster, plans, origin, points):
     spaces = np.array([plan.spaces[pixels] for plan in plans])
     errors_m = np.abs([p.floor.level_m + p.elevation_m[pixels] - points[:, 2] for p in plans])
     is_shown = (np.isin(spaces, WALKABLE_SPACES) & (errors_m < LIFT_M)).any(axis=0)
-    is_red = np.choose(errors_m.argmin(axis=0), spaces) == Space.HOLE
+    nearest_spaces = np.choose(errors_m.argmin(axis=0), spaces)
+    is_verified = np.array([plan.is_verified[pixels] for plan in plans]) & (errors_m < LIFT_M)
     return {
         "true floor points": points,
         "false alarm: true floor is walkable on no plan": points[~is_shown],
-        "false alarm: true floor is red": points[~is_shown & is_red],
+        "false alarm: true floor is red": points[~is_shown & (nearest_spaces == Space.HOLE)],
+        "false alarm: true floor is black": points[~is_shown & (nearest_spaces == Space.BLOCKED)],
+        "true floor is verified": points[is_verified.any(axis=0)],
     }
+
+
+def mark_stretches(route, stretches):
+    is_marked = np.zeros(len(route.points), bool)
+    for stretch in stretches:
+        is_marked[stretch.first_index : stretch.last_index + 1] = True
+    return is_marked
 
 
 def check_route(caster, route):
@@ -118,22 +169,35 @@ def check_route(caster, route):
     ranges_m = np.array([measure_distances(caster, points, d, lift_m=0.9) for d in DIRECTIONS])
     widths_m = sum(np.split(ranges_m, 2)).min(axis=0)
     steps = np.diff(points, axis=0, append=points[-1:] + RAY_OFFSET_M)
-    lifts_m = np.arange(DROP_M, DEFAULT_PERSON.height_m - HEADROOM_TOLERANCE_M, 0.03)
+    lifts_m = np.arange(DROP_M, DEFAULT_PERSON.height_m - 0.1, 0.015)
     hits = [caster.cast(np.add(points, (0, 0, lift_m)), steps, 1.0)[1] >= 0 for lift_m in lifts_m]
+    is_warned = mark_stretches(route, route.drop_stretches)
     marks = {
-        "unsafe: route over a drop": measure_depths(caster, points) > DROP_M,
-        "unsafe: route beside a drop with no warning": (
-            mark_near_drops(caster, points, LEDGE_M) & (route.ledge is None)
-        ),
-        "unsafe: route through a surface": np.any(hits, axis=0),
-        "unsafe: route overstates its headroom": (
-            route.min_headroom_m > measure_headrooms(caster, points) + HEADROOM_TOLERANCE_M
-        ),
-        "unsafe: route overstates its width": route.tightest.width_m > widths_m + PIXEL_M,
+        "route over a drop": measure_depths(caster, points) > DROP_M,
+        "route beside a drop with no warning": mark_near_drops(caster, points, LEDGE_M)
+        & ~is_warned,
+        "route through a surface": np.any(hits, axis=0),
     }
-    findings = {name: points[mark] for name, mark in marks.items()}
-    if route.ledge is not None and not mark_near_drops(caster, points, 1.0).any():
-        findings["false alarm: warning with no drop within 1 m"] = np.array([route.ledge])
+    is_unverified = mark_stretches(route, route.unverified_stretches)
+    findings = {f"unsafe: {name}": points[mark & ~is_unverified] for name, mark in marks.items()}
+    findings |= {
+        f"mapped only: {name}": points[mark & is_unverified] for name, mark in marks.items()
+    }
+    kind, tolerance_m = (
+        ("unsafe", 0) if route.is_verified else ("mapped only", HEADROOM_TOLERANCE_M)
+    )
+    is_too_high = route.min_headroom_m > measure_headrooms(caster, points) + tolerance_m
+    findings[f"{kind}: route overstates its headroom"] = points[is_too_high]
+    findings[f"{kind}: route overstates its width"] = points[route.tightest.width_m > widths_m]
+    findings["verified routes"] = points[: int(route.is_verified)]
+    is_near_drop = mark_near_drops(caster, points, 1.0)
+    findings["false alarm: warning with no drop within 1 m"] = points[
+        [
+            s.first_index
+            for s in route.drop_stretches
+            if not is_near_drop[mark_stretches(route, [s])].any()
+        ]
+    ]
     return findings
 
 

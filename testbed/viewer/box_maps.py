@@ -4,13 +4,14 @@ import math
 
 import numpy as np
 
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TileGrid
 from tilemesh.viewer.floor_areas import find_interior
 from tilemesh.viewer.floor_plan import Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.progress import measure_progress
 from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
-from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
+from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, OBSTACLE, rasterize_crossings
 from tilemesh.viewer.volume import Volume
 
 SIZE_M = 12
@@ -72,6 +73,14 @@ class BoxMap:
         x, y, z = self._get_cells(minimum, maximum)
         self.volume.cells[x, y, z] = CELL_UNKNOWN
         self.volume.crossings[2 * x.start : 2 * x.stop, 2 * y.start : 2 * y.stop, z] = 0
+
+    def verify_floor(self):
+        """Give each mapped top the verdict of a scout that has found nothing else."""
+        crossings = self.volume.crossings
+        self.volume.verdicts[(crossings[..., FLOOR] > 0) & (crossings[..., IS_UNDERSIDE] == 0)] = (
+            Verdict.FLAT
+        )
+        return self
 
     def compute_plan(self, floor):
         return compute_floor_plan(self.volume, FLOORS[floor])

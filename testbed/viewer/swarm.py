@@ -90,8 +90,8 @@ class SteppedSwarm:
         boot = len(self.priority_requests)
         self.priority_requests.append([])
 
-        def set_priority_tiles(tiles):
-            node.set_priority_tiles(tiles)
+        def set_priority_tiles(tiles, verifies_floor):
+            node.set_priority_tiles(tiles, verifies_floor)
             self.priority_requests[boot] = list(tiles)
 
         host, port = self.endpoint.host, self.endpoint.port

@@ -5,10 +5,12 @@ import re
 import subprocess
 from collections import defaultdict
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 import trimesh
+import yaml
 
 from testbed.browser import serve_finished_run
 from testbed.viewer.box_maps import ENTRANCE, FLOORS, BoxMap
@@ -20,6 +22,7 @@ from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
 from tilemesh.viewer.changes import ChangeLog
 from tilemesh.viewer.decks import find_decks
 from tilemesh.viewer.exports import export_map
+from tilemesh.viewer.exports.occupancy_maps import write_occupancy_maps
 from tilemesh.viewer.floor_areas import find_interior, measure_areas
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
@@ -178,11 +181,14 @@ def test_api_serves_the_plan_of_a_mezzanine(mezzanine_run):
 
 def test_exports_include_a_mezzanine(mezzanine_run, tmp_path):
     paths = export_map(mezzanine_run, tmp_path / "map.pgm")
-    assert [path.name for path in paths if path.suffix == ".pgm"] == ["map.pgm", "map_deck1.pgm"]
+    assert [path.name for path in paths if path.suffix == ".pgm"] == [
+        "map.pgm",
+        "map_deck_300cm.pgm",
+    ]
     (path,) = export_map(mezzanine_run, tmp_path / "map.pdf")
     text = subprocess.check_output(["pdftotext", path, "-"], text=True)
     sheets = text.split("\f")[:2]
-    assert "Floor 0, deck 1" in sheets[1]
+    assert "Floor 0, deck at +3.0 m" in sheets[1]
     labels = [re.findall(r"Victim \d+, (?:above|below)", sheet) for sheet in sheets]
     assert labels == [["Victim 1, above"], ["Victim 2, below"]]
 
@@ -203,13 +209,25 @@ def test_export_keeps_other_maps_that_are_named_like_decks(mezzanine_run, tmp_pa
     assert sorted(tmp_path.iterdir()) == sorted(paths + other_paths)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="decks are counted from below")
-def test_deck_keeps_its_number_when_a_lower_one_appears():
-    building, numbers = BoxMap(openings=[(0, 0, 12, 12)]), []
+def test_deck_keeps_its_file_name_when_a_lower_one_appears(tmp_path):
+    building, levels_m = BoxMap(openings=[(0, 0, 12, 12)]), []
     for height_m in (3.4, 1.6):
         building.add_box((6, 0, height_m - 0.1), (12, 12, height_m))
-        numbers.append(compute_plans(building, HALL)[-1].floor.deck)
-    assert numbers == [1, 1]
+        plans = {plan.floor: plan for plan in compute_plans(building, HALL)}
+        tablet_map = SimpleNamespace(
+            grid=building.grid, floors=[HALL], get_floor_plan=lambda _, floor, p=plans: p[floor]
+        )
+        content = SimpleNamespace(
+            map=tablet_map,
+            floors=[HALL],
+            floors_and_decks=list(plans),
+            snapshot=None,
+            create_metadata=lambda _: {},
+        )
+        write_occupancy_maps(content, tmp_path / "map.pgm")
+        paths = sorted(tmp_path.glob("map_deck*.yaml"))
+        levels_m.append({p.stem: yaml.safe_load(p.read_bytes())["floor_level_m"] for p in paths})
+    assert levels_m == [{"map_deck_340cm": 3.4}, {"map_deck_160cm": 1.6, "map_deck_340cm": 3.4}]
 
 
 def test_sheets_say_on_which_level_a_change_is(mezzanine_run, tmp_path, monkeypatch):

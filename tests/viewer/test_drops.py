@@ -31,7 +31,7 @@ def test_shaft_is_red_and_a_route_beside_it_is_flagged(open_pixels):
     assert (building.compute_plan(0).spaces[20:22, 20:22] == Space.HOLE).all()
     building.add_box((4, 0, 0), (7, 5, 2.9))
     building.add_box((4, 6.25, 0), (7, 12, 2.9))
-    assert building.find_route(PERSON, 0, 10, 6).ledge is not None
+    assert building.find_route(PERSON, 0, 10, 6).drop_stretches
 
 
 def test_shaft_is_at_least_as_deep_as_its_mapped_wall():
@@ -40,12 +40,12 @@ def test_shaft_is_at_least_as_deep_as_its_mapped_wall():
     assert (end.kind, end.position[2]) == ("unmapped_bottom", pytest.approx(-0.75, abs=0.01))
 
 
-def test_unseen_gap_has_an_unknown_rim_and_routes_keep_away():
+def test_unseen_gap_is_unknown_and_routes_go_around_it():
     building = build_shaft(np.s_[20:22, 20:22], has_wall=False)
-    assert (building.compute_plan(0).spaces[19:23, 19:23] == Space.UNKNOWN).all()
-    route = building.find_route(PERSON, 0, 4.7, 5.25)
-    offsets_m = np.abs(np.array(route.points)[:, :2] - 5.25).max(axis=1) - 0.25
-    assert (offsets_m.min(), route.ledge) == (0.75, None)
+    assert (building.compute_plan(0).spaces[20:22, 20:22] == Space.UNKNOWN).all()
+    route = building.find_route(PERSON, 0, 9.25, 9.25)
+    assert np.abs(np.array(route.points)[:, :2] - 5.25).max(axis=1).min() - 0.25 >= 0.5
+    assert not route.is_verified
 
 
 def test_open_edge_of_a_raised_deck_is_red_and_its_stairs_are_not():
@@ -69,28 +69,6 @@ def test_hole_in_a_slope_is_widened_like_one_in_a_floor():
     assert (spaces[31:34, 26] == Space.SLOPE).all()
 
 
-def build_closed_hole():
-    """Return a deck whose surface covers a hole from (5, 5) to (5.5, 5.5), with one wall mapped."""
-    building = BoxMap()
-    for y in (5, 5.25):
-        building.add_face((5, y, 2.85), (5, y + 0.25, 2.85), (5, y, 3))
-    return building
-
-
-def test_last_open_pixel_of_a_hole_has_a_rim_if_an_adjacent_one_has_its_wall():
-    building = build_closed_hole()
-    building.volume.crossings[21, 21, 5:7] = 0
-    assert not np.isin(building.compute_plan(1).spaces[20:22, 20:22], WALKABLE_SPACES).any()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the model's surface can cover a whole hole of 0.5 m"
-)
-def test_wholly_covered_hole_in_a_deck_is_not_walkable():
-    spaces = build_closed_hole().compute_plan(1).spaces
-    assert not np.isin(spaces[20:22, 20:22], WALKABLE_SPACES).any()
-
-
 def test_unseen_pixel_at_the_foot_of_a_dock_is_no_hole():
     building = BoxMap(openings=[(0, 0, 12, 12)])
     for step in range(4):
@@ -105,37 +83,6 @@ def test_unseen_pixel_with_a_stray_vertical_patch_is_no_hole():
     building = build_shaft(np.s_[20, 20], has_wall=False)
     building.add_face((5, 5, -0.05), (5, 5.25, -0.05), (5, 5, 0.2))
     assert not (building.compute_plan(0).spaces == Space.HOLE).any()
-
-
-def build_overhung_hole(trace):
-    """Return a deck with stairs, and one open pixel of a hole from (5, 5) to (5.5, 5.5)."""
-    building = BoxMap(openings=[(2, 7, 9.5, 11)])
-    building.add_stairs(2, 7, 11)
-    building.volume.crossings[21, 21, 5:7] = 0
-    if trace == "shallow wall":
-        building.add_face((5, 5, 3.07), (5, 5.25, 3.07), (5, 5, 3.15))
-    elif trace == "one underside":
-        building.volume.crossings[20, 21, 6] = 0
-    elif trace == "undersides":
-        building.volume.crossings[20:22, 20:22, 6] = 0
-    return building
-
-
-@pytest.mark.parametrize("trace", ["shallow wall", "one underside", "undersides", None])
-def test_one_open_pixel_with_another_trace_of_a_hole_is_avoided_or_flagged(trace):
-    building = build_overhung_hole(trace)
-    is_walkable = np.isin(building.compute_plan(1).spaces[20:22, 20:22], WALKABLE_SPACES)
-    assert is_walkable.sum() == (0 if trace else 3)
-    building.add_box((4, 0, 3), (7, 4.5, 6))
-    building.add_box((0, 6, 3), (7, 7, 6))
-    route = building.find_route(PERSON, 1, 2, 3)
-    assert (route.reason, route.ledge is not None) == (None, bool(trace))
-
-
-def test_patch_within_an_unseen_shaft_is_not_walkable():
-    building = build_shaft(np.s_[20:22, 20:22], has_wall=False)
-    building.add_face((5, 5, -0.2), (5.3, 5, -0.2), (5, 5.3, -0.2))
-    assert building.get_space(0, 5.1, 5.1) not in WALKABLE_SPACES
 
 
 def test_slab_just_above_mapped_ground_has_no_shaft():

@@ -23,16 +23,19 @@ from scipy.spatial import distance
 
 from testbed.browser import TILEMESH
 from testbed.programs import run_program
+from tilemesh.graphics.raycast import MeshRayCaster
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.geometry import TileGrid
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.exports import export_map, write_export
 from tilemesh.viewer.exports.content import ExportContent
-from tilemesh.viewer.exports.occupancy_maps import mark_drivable_pixels
 from tilemesh.viewer.exports.printed_spaces import draw_spaces
-from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.world.world import load_building
 
 NOTES = [
     "Двое за колонной, βοήθεια",
@@ -117,9 +120,12 @@ def test_glb_of_one_floor_is_open_from_above_and_shows_its_markers(run_directory
         assert meshes[name].vertices[meshes[name].vertices[:, 2].argmin()] == pytest.approx(tip)
     is_high = meshes["map"].triangles_center[:, 2] > 2.5
     areas_m2 = meshes["map"].area_faces * np.abs(meshes["map"].face_normals[:, 2])
-    is_ramp = (meshes["map"].face_normals[:, 2] > 0.5) & (
-        meshes["map"].triangles_center[:, 2] < 2.8
-    )
+    building = load_building(RunDirectory(run_directory).read_scenario())
+    truth = trimesh.Trimesh(building.vertices, building.faces, process=False)
+    starts = np.add(meshes["map"].triangles_center, (0, 0, 0.15))
+    depths_m, faces = MeshRayCaster(truth.vertices, truth.faces).cast(starts, (0, 0, -1), 0.3)
+    slopes = np.abs(truth.face_normals[faces, 2])
+    is_ramp = np.isfinite(depths_m) & (slopes > 0.5) & (slopes < 0.995)
     assert areas_m2[is_high & ~is_ramp].sum() < 0.02 * areas_m2.sum()
     assert not (meshes["map"].face_normals[is_high, 2] <= -0.5).any()
     assert is_high.any(), "the walls must keep their height"
@@ -194,15 +200,15 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         assert {Space.FREE, Space.BLOCKED, Space.UNKNOWN} <= set(spaces.flat)
         is_free = occupancy < description["free_thresh"]
         is_occupied = occupancy > description["occupied_thresh"]
-        assert np.array_equal(is_free, mark_drivable_pixels(plan))
         is_floor = np.isin(spaces, (Space.FREE, Space.LOW))
-        assert not is_free[~is_floor].any()
-        assert is_free[is_floor].mean() > 0.8
+        assert not is_free[~(is_floor & plan.is_verified)].any()
         is_at_level = np.abs(plan.elevation_m - np.median(plan.elevation_m[is_floor])) < 0.05
         is_flat = ndimage.minimum_filter(is_floor & is_at_level, 3)
         assert is_flat.sum() > 100
-        assert is_free[is_flat].all()
-        assert np.array_equal(is_occupied, ~is_free & (spaces != Space.UNKNOWN))
+        assert is_free[is_flat & (plan.verdicts == Verdict.FLAT)].all()
+        is_unknown = (is_flat & ~plan.is_verified) | (spaces == Space.UNKNOWN)
+        assert not (is_free | is_occupied)[is_unknown].any()
+        assert is_occupied[np.isin(spaces, (Space.BLOCKED, Space.HOLE))].all()
 
 
 def test_note_that_yaml_1_2_would_read_as_a_number_is_quoted(run_directory, tmp_path):
@@ -248,12 +254,14 @@ def test_markers_around_holes_do_not_hide_them_in_the_pdf(run_directory, tablet_
 
 
 def test_every_space_has_its_own_appearance_in_grey(tmp_path):
-    spaces = np.array([list(Space)], np.uint8).T
-    figure = Figure(figsize=(len(Space), 1))
-    draw_spaces(figure.add_axes((0, 0, 1, 1)), SimpleNamespace(spaces=spaces, pixel_m=1), (0, 0))
+    spaces = np.array([[*Space, *WALKABLE_SPACES]], np.uint8).T
+    is_unverified = np.arange(len(spaces))[:, None] >= len(Space)
+    figure = Figure(figsize=(len(spaces), 1))
+    plan = SimpleNamespace(spaces=spaces, is_unverified=is_unverified, pixel_m=1)
+    draw_spaces(figure.add_axes((0, 0, 1, 1)), plan, (0, 0))
     figure.savefig(tmp_path / "spaces.pdf")
     image = np.asarray(render_first_page(tmp_path / "spaces.pdf").convert("L"), float)
-    patches = [patch[20:-20, 20:-20] for patch in np.hsplit(image, len(Space))]
+    patches = [patch[20:-20, 20:-20] for patch in np.hsplit(image, len(spaces))]
     # Brightness, contrast, and the change along a row, a column and a rising diagonal.
     features = [
         [patch.mean(), patch.std()]

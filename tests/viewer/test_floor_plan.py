@@ -2,9 +2,10 @@ import numpy as np
 import pytest
 
 from testbed.viewer.box_maps import BoxMap
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid
-from tilemesh.viewer.floor_plan import Space, compute_floor_plan
+from tilemesh.viewer.floor_plan import HEADROOM_ERROR_M, Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor, list_floors, list_region_tiles
 from tilemesh.viewer.tile_geometry import FLOOR, IS_UNDERSIDE, OBSTACLE
 
@@ -26,8 +27,8 @@ def test_plan_classifies_each_kind_of_space(origin_z):
     }
     assert {point: building.get_space(1, *point) for point in expected} == expected
     headroom_m = building.compute_plan(1).headroom_m
-    assert headroom_m[24, 24] == pytest.approx(2.7, abs=0.01)
-    assert headroom_m[12, 36] == pytest.approx(1.45, abs=0.01)
+    assert headroom_m[24, 24] == pytest.approx(2.7 - HEADROOM_ERROR_M, abs=0.01)
+    assert headroom_m[12, 36] == pytest.approx(1.45 - HEADROOM_ERROR_M, abs=0.01)
     assert building.get_space(0, 9, 9) == Space.FREE
 
 
@@ -87,21 +88,18 @@ def test_floors_that_do_not_align_with_tiles_span_several_layers():
 
 
 @pytest.mark.parametrize(
-    ("pixels", "expected_space"),
-    [
-        (np.s_[20:22, 20:22], Space.HOLE),
-        (np.s_[20:22, 20], Space.HOLE),
-        (np.s_[20:22, :2], Space.HOLE),
-        (np.s_[20, 20], Space.UNKNOWN),
-        (np.s_[20:26, 0], Space.UNKNOWN),
-        (np.s_[:2, :2], Space.UNKNOWN),
-    ],
-    ids=["small hole", "overhung hole", "hole at a wall", "pixel", "strip", "corner"],
+    "pixels",
+    [np.s_[20:22, 20:22], np.s_[20:22, 20], np.s_[20:22, :2], np.s_[20, 20], np.s_[20:26, 0]],
+    ids=["square", "two pixels", "at a wall", "pixel", "strip"],
 )
-def test_gap_in_the_floor_is_a_hole_only_amid_mapped_floor(pixels, expected_space):
+@pytest.mark.parametrize(
+    ("verdict", "expected_space"), [(Verdict.UNVERIFIED, Space.UNKNOWN), (Verdict.DROP, Space.HOLE)]
+)
+def test_gap_in_the_floor_is_a_hole_only_if_rays_have_passed(pixels, verdict, expected_space):
     building = BoxMap()
     building.volume.crossings[pixels][..., 5:7, :] = 0
     building.volume.crossings[pixels][..., 5:7, OBSTACLE] = 1
+    building.volume.verdicts[pixels][..., 6] = verdict
     plan = building.compute_plan(1)
     assert np.all(plan.spaces[pixels] == expected_space)
     assert (plan.spaces == Space.HOLE).any() == (expected_space == Space.HOLE)

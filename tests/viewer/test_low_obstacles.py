@@ -6,7 +6,7 @@ import pytest
 
 from testbed.viewer.box_maps import PERSON, BoxMap
 from tilemesh.viewer.exports.occupancy_maps import mark_drivable_pixels
-from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floor_plan import HEADROOM_ERROR_M, Space
 from tilemesh.viewer.routing import RoutePlanner
 
 
@@ -18,13 +18,12 @@ def test_partition_between_probe_lines_is_an_obstacle(height_m, space):
     building.add_box((6.15, 0, 0), (6.2, 12, 0.15 + height_m))
     plan = building.compute_plan(0)
     assert ((Space.FREE, space, Space.FREE) == plan.spaces[23:26].T).all()
-    assert (mark_drivable_pixels(plan)[23:26].T == (True, False, True)).all()
 
 
 def test_stray_low_patch_is_drivable():
     building = BoxMap()
     building.add_box((6.15, 5, 0), (6.2, 5.5, 0.35))
-    assert mark_drivable_pixels(building.compute_plan(0)).all()
+    assert mark_drivable_pixels(building.verify_floor().compute_plan(0)).all()
 
 
 @pytest.mark.parametrize("height_m", [0.9, 1.1, 1.3])
@@ -33,7 +32,7 @@ def test_void_with_one_free_cell_is_low(height_m):
     building.add_box((6, 4, 0.15 + height_m), (9, 8, 1.49))
     assert building.get_space(0, 7.5, 6) == Space.LOW
     route = building.find_route(replace(PERSON, height_m=0.8), 0, 7.5, 6)
-    assert route.min_headroom_m == pytest.approx(height_m, abs=0.01)
+    assert route.min_headroom_m == pytest.approx(height_m - HEADROOM_ERROR_M, abs=0.01)
 
 
 @pytest.mark.parametrize(("width_m", "floors"), [(0.75, [0]), (1, [0]), (1.25, [0, 1])])
@@ -41,7 +40,7 @@ def test_sloping_bridge_is_closed_like_a_level_one(width_m, floors):
     building = BoxMap(openings=[(2, 7, 9.5, 11)])
     building.add_stairs(2, 8.5, 8.5 + width_m)
     assert building.list_reachable_floors() == floors
-    assert building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2).ledge is not None
+    assert building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2).drop_stretches
 
 
 @pytest.mark.parametrize("origin_z", [0, -0.15, -0.3])

@@ -9,25 +9,40 @@ from testbed.map_safety import count_findings
 from tilemesh import api
 
 MAX_PIXEL_SHARES = {
-    "unsafe: walkable pixel over a drop": 0.0005,
-    "unsafe: walkable pixel beside an unmarked drop": 0.003,
-    "unsafe: pixel overstates its headroom": 0.008,
-    "unsafe: kerb between drivable pixels": 0.002,
+    "mapped only: walkable pixel over a drop": 0.002,
+    "mapped only: pixel overstates its headroom": 0.001,
 }
-"""The model's surface is noisy, and a scout may not have seen a hazard yet. Routes get no share."""
+"""The model's surface is noisy, and a scout may not have seen a hazard yet."""
+ROUTE_ERRORS = ("over a drop", "through a surface", "overstates its width")
+
+
+def fly_building(directory, seed, times_s, is_field):
+    """Return the counts at `times_s`, at none of which anything verified may be unsafe."""
+    api.run_mission(create_scenario(directory, seed, is_field), directory / "run", workers=1)
+    counts_by_time = count_findings(directory / "run", times_s, route_count=40)
+    for at_s, counts in counts_by_time.items():
+        assert not {k: v for k, v in counts.items() if k.startswith("unsafe") and v}, at_s
+    return counts_by_time
 
 
 @pytest.mark.parametrize("seed", range(len(LAYOUTS)), ids=LAYOUTS)
 def test_plans_and_routes_agree_with_the_true_mesh(tmp_path, seed):
-    api.run_mission(create_scenario(tmp_path, seed), tmp_path / "run", workers=1)
-    counts_by_time = count_findings(tmp_path / "run", [20, 40, math.inf], route_count=40)
+    counts_by_time = fly_building(tmp_path, seed, [20, 40, math.inf], is_field=False)
     final_counts = counts_by_time[math.inf]
     for at_s, counts in counts_by_time.items():
-        for name, count in counts.items():
-            max_count = MAX_PIXEL_SHARES.get(name, 0) * final_counts["walkable pixels"]
-            assert not name.startswith("unsafe") or count <= max_count, (at_s, name)
+        for name, share in MAX_PIXEL_SHARES.items():
+            assert counts[name] <= share * final_counts["walkable pixels"], (at_s, name)
+        assert not any(counts[f"mapped only: route {error}"] for error in ROUTE_ERRORS), at_s
     assert final_counts["routes"] >= 36
     missing_count = final_counts["false alarm: true floor is walkable on no plan"]
     assert missing_count < 0.05 * final_counts["true floor points"]
-    blocked_count = final_counts["false alarm: flat pixel is not drivable"]
+    blocked_count = final_counts["false alarm: flat verified pixel is not drivable"]
     assert blocked_count < 0.03 * final_counts["drivable pixels"]
+
+
+@pytest.mark.parametrize("seed", [4, 5])
+def test_no_verified_pixel_or_route_is_unsafe_among_thin_hazards(tmp_path, seed):
+    counts = fly_building(tmp_path, seed, [60, 90, math.inf], is_field=True)[math.inf]
+    assert counts["true floor is verified"] > 0.4 * counts["true floor points"]
+    assert counts["verified routes"] >= 4
+    assert counts["mapped only: walkable pixel beside an unmarked drop"] > 0, "no hazard was hidden"

@@ -7,14 +7,17 @@ import pytest
 from PIL import Image
 
 from testbed.viewer.box_maps import FLOORS, BoxMap
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.viewer.exports.occupancy_maps import write_occupancy_maps
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, OBSTACLE
 
 
-def export_free_pixels(building, floor, directory):
+def export_gray_levels(building, floor, directory):
     content = SimpleNamespace(
         map=SimpleNamespace(
-            grid=building.grid, get_floor_plan=lambda *_: building.compute_plan(floor)
+            grid=building.grid,
+            floors=FLOORS,
+            get_floor_plan=lambda *_: building.compute_plan(floor),
         ),
         floors=[FLOORS[floor]],
         floors_and_decks=[FLOORS[floor]],
@@ -22,7 +25,21 @@ def export_free_pixels(building, floor, directory):
         create_metadata=lambda _: {},
     )
     write_occupancy_maps(content, directory / "map.pgm")
-    return np.asarray(Image.open(directory / "map.pgm"))[::-1].T == 254
+    return np.asarray(Image.open(directory / "map.pgm"))[::-1].T
+
+
+def export_free_pixels(building, floor, directory):
+    return export_gray_levels(building.verify_floor(), floor, directory) == 254
+
+
+@pytest.mark.parametrize(
+    ("verdict", "gray_level"),
+    [(Verdict.FLAT, 254), (Verdict.UNVERIFIED, 205), (Verdict.UNEVEN, 0), (Verdict.BARRIER, 0)],
+)
+def test_level_floor_is_free_only_where_it_is_verified_as_flat(tmp_path, verdict, gray_level):
+    building = BoxMap().verify_floor()
+    building.volume.verdicts[24, :, 0] = verdict
+    assert ((254, gray_level, 254) == export_gray_levels(building, 0, tmp_path)[23:26].T).all()
 
 
 @pytest.mark.parametrize(
@@ -46,29 +63,11 @@ def test_stairs_are_occupied_and_floor_is_free_under_a_low_ceiling(tmp_path):
     assert free[8:16, 8:16].all()
 
 
-def test_rounded_kerb_with_an_unseen_top_is_not_free(tmp_path):
-    building = BoxMap()
-    for x, top_m in ((5.25, 0.18), (5.5, 0.2), (5.75, 0.26)):
-        building.add_box((x, 0, 0), (8, 12, top_m))
-    building.erase_box((6, 0, 0.5), (8, 12, 1))
-    free = export_free_pixels(building, 0, tmp_path)
-    assert (free[:22].all(), free[23].any(), free[32:].all()) == (True, False, True)
-
-
 def test_kerb_that_the_model_has_rounded_to_a_slope_is_not_free(tmp_path):
     building = BoxMap()
     for step in range(4):
         building.add_box((8 + step / 4, 0, 0), (12, 12, 0.19 + 0.04 * step))
     assert not export_free_pixels(building, 0, tmp_path)[33].any()
-
-
-@pytest.mark.parametrize(("height_m", "top_m"), [(0.15, 0.06), (0.17, 0.08), (0.13, 0.04)])
-def test_beam_whose_top_the_model_has_flattened_is_not_free(tmp_path, height_m, top_m):
-    building = BoxMap()
-    building.add_box((6, 0, 0), (6.25, 12, 0.15 + top_m))
-    building.add_box((6.01, 0, 0), (6.05, 12, 0.15 + height_m))
-    free = export_free_pixels(building, 0, tmp_path)
-    assert (free[:23].all(), free[24].any(), free[26:].all()) == (True, False, True)
 
 
 def build_upright_patches(pixels):
@@ -79,28 +78,9 @@ def build_upright_patches(pixels):
     return building
 
 
-@pytest.mark.parametrize("slope", [0, 0.3, 1])
-@pytest.mark.parametrize("period", [2, 3, 4])
-def test_beam_whose_sides_are_mapped_with_gaps_is_not_free(tmp_path, slope, period):
-    beam = [(round(slope * y), y) for y in range(48)]
-    building = build_upright_patches((x, y) for x, y in beam if y % period)
-    free = export_free_pixels(building, 0, tmp_path)
-    assert not any(free[pixel] for pixel in beam[1:])
-
-
 def test_single_stray_patches_leave_the_floor_free(tmp_path):
     building = build_upright_patches((24, y) for y in range(0, 48, 3))
     assert export_free_pixels(building, 0, tmp_path).all()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a short side of a flattened beam looks like noise"
-)
-def test_beam_that_the_model_has_flattened_entirely_is_not_free(tmp_path):
-    building = BoxMap()
-    building.add_box((6, 0, 0), (6.25, 12, 0.19))
-    building.add_box((6.01, 5, 0), (6.05, 5.5, 0.32))
-    assert not export_free_pixels(building, 0, tmp_path)[24].any()
 
 
 def test_flat_floor_two_pixels_from_a_bump_and_a_dent_is_free(tmp_path):

@@ -6,7 +6,7 @@ import pytest
 
 from testbed.viewer.box_maps import DRONE, FLOORS, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
-from tilemesh.viewer.floor_plan import Space
+from tilemesh.viewer.floor_plan import HEADROOM_ERROR_M, Space
 from tilemesh.viewer.route_ends import mark_beyond_walls
 from tilemesh.viewer.route_graph import NO_LINK, weigh_edge_extensions
 from tilemesh.viewer.routing import BodySize, Hazard, RoutePlanner
@@ -16,7 +16,7 @@ from tilemesh.viewer.tile_geometry import OBSTACLE, rasterize_crossings
 def test_route_passes_the_door_and_marks_it_as_the_tightest_spot():
     building = BoxMap()
     building.add_wall(6, door_y=8, door_width_m=1)
-    route = building.find_route(PERSON, 0, 10.2, 2.2)
+    route = building.verify_floor().find_route(PERSON, 0, 10.2, 2.2)
     assert route.reason is None
     assert route.points[0][:2] == (1.25, 1.25)
     assert route.points[-1][:2] == (10.25, 2.25)
@@ -43,7 +43,11 @@ def test_height_must_fit_under_a_beam(height_m, reason):
     route = building.find_route(BodySize("person", 0.5, height_m), 0, 10, 3)
     assert route.reason == reason
     if reason is None:
-        assert route.tightest.headroom_m == route.min_headroom_m == pytest.approx(1.15, abs=0.01)
+        assert (
+            route.tightest.headroom_m
+            == route.min_headroom_m
+            == pytest.approx(1.15 - HEADROOM_ERROR_M, abs=0.01)
+        )
 
 
 def test_drone_flies_through_a_hole_and_person_needs_stairs():
@@ -83,17 +87,19 @@ def test_bridge_between_two_holes_is_closed_or_flagged_unless_it_is_wide(width_m
     assert route.reason == ("no_connection" if width_m <= 1 else None)
     route = building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2)
     assert route.reason == ("no_connection" if width_m < 0.5 else None)
-    assert (route.ledge is not None) == (0.5 <= width_m <= 1.5)
+    assert bool(route.drop_stretches) == (0.5 <= width_m <= 1.5)
 
 
 def test_ledge_along_a_wall_and_narrow_open_stairs_are_flagged():
     building = BoxMap(openings=[(2, 8, 9.5, 10), (0.5, 4, 12, 5)])
     building.add_stairs(2, 8, 10)
-    assert building.find_route(PERSON, 1, 10, 2).ledge[:2] == (0.5, 5.5)
+    route = building.find_route(PERSON, 1, 10, 2)
+    assert route.points[route.drop_stretches[0].first_index + 1][:2] == (0.5, 5.5)
     building = BoxMap(openings=[(2, 7, 9, 11)])
     building.add_stairs(2, 8.5, 9.5)
     assert building.find_route(PERSON, 1, 10, 2).reason == "no_connection"
-    assert 8.5 < building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2).ledge[1] < 9.5
+    route = building.find_route(replace(PERSON, crosses_bridges=True), 1, 10, 2)
+    assert 8.5 < route.points[route.drop_stretches[0].first_index + 1][1] < 9.5
 
 
 def build_gallery():
@@ -138,7 +144,8 @@ def test_width_includes_a_corridor_at_either_end(corridor_x):
     building = BoxMap()
     building.add_box((corridor_x[0], 0, 0), (corridor_x[1], 1, 2.9))
     building.add_box((corridor_x[0], 2, 0), (corridor_x[1], 3, 2.9))
-    assert building.find_route(PERSON, 0, 9.9, 1.5).tightest.width_m == 1
+    assert building.find_route(PERSON, 0, 9.9, 1.5).tightest.width_m == 0.75
+    assert building.verify_floor().find_route(PERSON, 0, 9.9, 1.5).tightest.width_m == 1
 
 
 def test_floor_is_not_reachable_if_the_stairs_end_on_a_landing():

@@ -20,10 +20,10 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
-_MIN_UTILITY: Final = 0.25
-_MIN_TASK_UTILITY: Final = 0.02
+_MIN_UTILITY: Final = 0.1
+_MIN_TASK_UTILITY: Final = 0.01
 """Below this, a scout moves to its next sector, or ends."""
-_LEAVE_UTILITY: Final = 2.0
+_LEAVE_UTILITY: Final = 1.2
 """The same while a sector is unvisited."""
 _NEARLY_FINISHED_UTILITY: Final = 1.5
 _VISIT_DISTANCE_M: Final = 3.5

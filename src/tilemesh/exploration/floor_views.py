@@ -18,13 +18,16 @@ NEED_OPERATIONS: Final = 250
 """Per need in range of a position."""
 
 _CANDIDATE_COUNT: Final = 36
-_FIXED_COST_M: Final = 4.0
-_MIN_HEIGHT_M: Final = 0.75
-_MAX_HEIGHT_M: Final = 2.1
+_FIXED_COST_M: Final = 8.0
+_MIN_HEIGHT_M: Final = 0.5
+_MAX_HEIGHT_M: Final = 2.3
 """Above the floor that a viewpoint is sampled for."""
 _SIGHT_HEIGHT_M: Final = 0.5
 _MIN_SUPPORT_SLOPE: Final = 0.25
-_MIN_DISTANCE_M: Final = 1.0
+_MIN_DISTANCE_M: Final = 0.5
+_FULL_GAIN_M: Final = 3.5
+_TYPICAL_SQUARE_SUM: Final = 14_000.0
+"""Of the deficits of an untouched need."""
 
 
 class Sight(NamedTuple):
@@ -44,8 +47,9 @@ def mark_assigned_needs(needs: Records, grid: SectorGrid, is_assigned: Mask) -> 
     for index in range(len(needs)):
         point = needs[index].position
         i, j = int((point[0] - x) * scale), int((point[1] - y) * scale)
-        k = int((point[2] + _SIGHT_HEIGHT_M - z) * scale)
-        marks[index] = is_assigned[get_sector(grid, i, j, k)]
+        for height_m in (0.0, _SIGHT_HEIGHT_M):  # A floor can lie at the border of two layers.
+            k = int((point[2] + height_m - z) * scale)
+            marks[index] |= is_assigned[get_sector(grid, i, j, k)]
     return marks
 
 
@@ -73,7 +77,8 @@ def _measure_progress(need: Record, distance_m: float, height_m: float, max_slop
         square = float(need.deficits[index + 1]) ** 2
         total += square
         weight += square * (HORIZON_M < offset_m < max_slope * distance_m - SLICE_M / 2)
-    return float(need.weight * (weight / total) ** 2 / max(distance_m, 2 * _MIN_DISTANCE_M))
+    urgency = (_TYPICAL_SQUARE_SUM / total) ** 0.25  # A column that is left unfinished is lost.
+    return float(need.weight * urgency * (weight / total) ** 3 / max(distance_m, _FULL_GAIN_M))
 
 
 @compile_kernel
@@ -84,7 +89,7 @@ def measure_gains(sight: Sight, needs: Records, position: Vector) -> tuple[Doubl
         need = needs[index]
         dx, dy = need.position[0] - position[0], need.position[1] - position[1]
         distance_m, height_m = math.sqrt(dx * dx + dy * dy), position[2] - need.position[2]
-        if not (_MIN_DISTANCE_M / 2 < distance_m < sight.max_distance_m and height_m > 0):
+        if not (_MIN_DISTANCE_M < distance_m < sight.max_distance_m and height_m > 0):
             continue
         count += 1
         gain = _measure_progress(need, distance_m, height_m, sight.max_slope)

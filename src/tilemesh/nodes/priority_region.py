@@ -27,6 +27,8 @@ _WRITER_COUNT: Final = 6
 _MAX_TASK_TILES: Final = 6
 _MAX_BUSY_SHARE: Final = 0.5
 """Of the scouts in contact. Further tasks wait, so that the rest of the map still grows."""
+_MAX_VERIFYING_SHARE: Final = 0.85
+"""The same while the operator waits for a route."""
 _SURVEY_S: Final = 15.0
 _RETRY_DELAY_S: Final = 90.0
 
@@ -99,17 +101,27 @@ class RegionDispatcher:
     def has_tasks(self) -> bool:
         return bool(self._tasks)
 
-    def mark_region(self, now: float, tiles: Collection[int]) -> None:
+    def mark_region(self, now: float, tiles: Collection[int], verifies_floor: bool = False) -> None:
         """Replace the operator's region. An exploring swarm surveys it, again at each call."""
-        self._marked_region = enclose_tiles(self._plan.grid, tiles) if tiles else None
+        has_region = bool(tiles) and not verifies_floor
+        self._marked_region = enclose_tiles(self._plan.grid, tiles) if has_region else None
         self._tasks = {key: task for key, task in self._tasks.items() if not task.region.is_marked}
         self._repeat_s = now
         if self._plan.navigation.mode == "explore":
-            self.add_tasks(now, tiles, is_marked=True)
+            self.add_tasks(now, tiles, is_marked=True, verifies_floor=verifies_floor)
 
-    def add_tasks(self, now: float, tiles: Collection[int], is_marked: bool = False) -> None:
-        for box in _divide_tiles(self._plan.grid, list(tiles)):
-            region = PriorityRegion(box.first_tile, box.last_tile, next(self._task_ids), is_marked)
+    def add_tasks(
+        self,
+        now: float,
+        tiles: Collection[int],
+        is_marked: bool = False,
+        verifies_floor: bool = False,
+    ) -> None:
+        """A tile takes far longer to verify than to map, so each gets a scout of its own."""
+        max_tile_count = 1 if verifies_floor else _MAX_TASK_TILES
+        for box in _divide_tiles(self._plan.grid, list(tiles), max_tile_count):
+            corners, task_id = (box.first_tile, box.last_tile), next(self._task_ids)
+            region = PriorityRegion(*corners, task_id, is_marked, verifies_floor)
             self._tasks[region.task_id], self._repeat_s = _Task(region), now
 
     def handle_status(self, now: float, scout: int, status: TaskStatus) -> None:
@@ -125,7 +137,10 @@ class RegionDispatcher:
         if now < self._repeat_s or not (self._tasks or self._marked_region):
             return
         self._repeat_s, scouts = now + _REPEAT_INTERVAL_S, dict(list_scouts())
-        free_count = math.ceil(_MAX_BUSY_SHARE * len(scouts))
+        is_verifying = any(task.region.verifies_floor for task in self._tasks.values())
+        free_count = math.ceil(
+            (_MAX_VERIFYING_SHARE if is_verifying else _MAX_BUSY_SHARE) * len(scouts)
+        )
         for is_marked in (True, False):  # The operator's tasks can take the scouts of the others.
             tasks = [task for task in self._tasks.values() if task.region.is_marked == is_marked]
             for task in tasks:
@@ -175,14 +190,16 @@ def enclose_tiles(grid: TileGrid, tiles: Collection[int]) -> PriorityRegion:
     return PriorityRegion(grid.get_tile_id(*map(min, axes)), grid.get_tile_id(*map(max, axes)))
 
 
-def _divide_tiles(grid: TileGrid, tiles: list[int]) -> Iterator[PriorityRegion]:
+def _divide_tiles(
+    grid: TileGrid, tiles: list[int], max_tile_count: int
+) -> Iterator[PriorityRegion]:
     """Halve the box of `tiles` until one scout suffices for each part."""
     parts = [np.array(tiles)] if tiles else []
     while parts:
         part = parts.pop()
         indices = np.array(list(map(grid.get_tile_index, part.tolist())))
         size = np.ptp(indices, axis=0) + 1
-        if size.prod() <= _MAX_TASK_TILES:
+        if size.prod() <= max_tile_count:
             yield enclose_tiles(grid, part.tolist())
         else:
             axis = 2 if size[2] > 1 else size.argmax()

@@ -53,6 +53,8 @@ class PriorityRegion:
     tiles: list[int]
     t: float = 0.0
     """The mission time at which it was marked."""
+    verifies_floor: bool = False
+    """Scouts are to verify the floor of `tiles`, which may lie on several floors."""
 
 
 class AnnotationStore:

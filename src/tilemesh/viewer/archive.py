@@ -59,6 +59,10 @@ class Snapshot:
             status and (self.t < status.resync_deadline_s or status.unverified_tiles)
         )
 
+    @property
+    def radius_codes(self) -> bytes:
+        return self.status.tile_uncertainties if self.status else b""
+
     def get_version(self, tile: int) -> int:
         view = self.views.get(tile)
         return view.version if view else 0

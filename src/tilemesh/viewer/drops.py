@@ -17,13 +17,10 @@ from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, W
 from tilemesh.viewer.volume import probe_floor
 
 MIN_DROP_M: Final = 0.5
-NO_DROP, POSSIBLE_DROP, SEEN_DROP = range(3)
 _DEEP_WALL_M: Final = 0.3
 """A wall that continues this far below the floor around a gap is the side of a hole."""
 _SHALLOW_WALL_M: Final = 0.15
 """A wall this deep may be a slab's edge, or the patch of a noisy normal on solid floor."""
-_RIM_WALL_M: Final = 0.06
-"""A camera at a flat angle sees no more than this of a small hole's wall."""
 _MIN_CRACK_NEIGHBOR_COUNT: Final = 7
 """The mesh is not watertight: a probe line amid this many pixels of floor may pass a crack."""
 _FLOOR_REACH_CELLS: Final = 0.25
@@ -40,15 +37,15 @@ _MIN_FREE_SHARE: Final = 0.8
 
 
 @compile_kernel(nogil=True)
-def classify_drop(
+def is_drop(
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
     x: int,
     y: int,
     floor: float,
     cell_m: float,
-) -> int:
-    """Return the evidence that (x, y) is lower ground or a shaft beside a surface at `floor`.
+) -> bool:
+    """Return whether (x, y) is mapped as lower ground or a shaft beside a surface at `floor`.
 
     Every cell of a narrow shaft holds some of its wall, so only that wall shows the shaft.
     """
@@ -56,10 +53,10 @@ def classify_drop(
     layer = int(floor) + 1
     layer += layer < len(column) and column[layer] != CELL_FREE
     if layer >= len(column) or column[layer] != CELL_FREE:
-        return NO_DROP
+        return False
     surface, free_layer = probe_floor(column, line, layer, 0)
     if surface >= floor - step:
-        return NO_DROP
+        return False
     has_bottom = not (math.isnan(surface) or math.isnan(_find_top(line, surface - 0.1, floor)))
     # A riser ends at the tread below, and the side of a hole continues under all its neighbours.
     lowest_floor, neighbor_count = floor, 0
@@ -69,18 +66,11 @@ def classify_drop(
             if not math.isnan(top):
                 lowest_floor, neighbor_count = min(top, lowest_floor), neighbor_count + 1
     if has_bottom and neighbor_count < _MIN_CRACK_NEIGHBOR_COUNT:
-        return SEEN_DROP
-    is_over_void = free_layer + 1 <= floor
-    is_opening = is_over_void and has_unseen_gap(cells, crossings, x, y, floor)
-    if _has_wall_below(line, lowest_floor, _SHALLOW_WALL_M if is_opening else _DEEP_WALL_M, cell_m):
-        return SEEN_DROP
-    # The overhang can cover all but one pixel of a hole in a deck, and so the pixels at its wall.
-    radius = int(is_over_void)
-    for i in _list_window(x, radius, cells.shape[0]):
-        for j in _list_window(y, radius, cells.shape[1]):
-            if _has_wall_below(crossings[i, j], lowest_floor, _SHALLOW_WALL_M, cell_m):
-                return POSSIBLE_DROP
-    return NO_DROP
+        return True
+    is_opening = free_layer + 1 <= floor and _has_unseen_gap(cells, crossings, x, y, floor)
+    return _has_wall_below(
+        line, lowest_floor, _SHALLOW_WALL_M if is_opening else _DEEP_WALL_M, cell_m
+    )
 
 
 @compile_kernel(nogil=True)
@@ -139,7 +129,7 @@ def _find_top(line: NDArray[np.uint8], low: float, high: float) -> float:
 
 
 @compile_kernel(nogil=True)
-def has_unseen_gap(
+def _has_unseen_gap(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, floor: float
 ) -> bool:
     """Return whether (x, y) is in a gap of a surface at `floor` that could hide a hole.
@@ -160,36 +150,6 @@ def has_unseen_gap(
 
 
 @compile_kernel(nogil=True)
-def may_hide_hole(
-    cells: NDArray[np.uint8],
-    crossings: NDArray[np.uint8],
-    x: int,
-    y: int,
-    floor: float,
-    cell_m: float,
-) -> bool:
-    """Return whether (x, y) is in an unseen gap, or may be the last open pixel of a hole.
-
-    Rays also miss single pixels of solid floor. Beside a hole's, there is the top of its wall, or
-    more surface that was not seen from above.
-    """
-    layer, step = int(floor + _FLOOR_REACH_CELLS), MIN_DROP_M / cell_m
-    if crossings[x, y, max(int(floor) - 1, 0) : layer + 3, FLOOR].any():
-        return False
-    if has_unseen_gap(cells, crossings, x, y, floor):
-        return True
-    has_wall, top_count = False, 0
-    for i in _list_window(x, 1, cells.shape[0]):
-        for j in _list_window(y, 1, cells.shape[1]):
-            if (cells[i, j, layer + 1 : layer + 3] == CELL_OCCUPIED).any():
-                return False
-            top = _find_top(crossings[i, j], floor - step, floor + step)
-            top_count += not math.isnan(top)
-            has_wall |= _has_wall_below(crossings[i, j], np.fmin(top, floor), _RIM_WALL_M, cell_m)
-    return has_wall or top_count <= _MIN_CRACK_NEIGHBOR_COUNT
-
-
-@compile_kernel(nogil=True)
 def _has_wall(line: NDArray[np.uint8], low: float, high: float) -> bool:
     """Return whether a wall faces the pixel below `high`, in the cell of `low` or above."""
     for layer in range(max(int(low), 0), min(int(high) + 1, len(line))):
@@ -206,8 +166,8 @@ def mark_rims(
     floors: NDArray[np.float64],
     cell_m: float,
 ) -> NDArray[np.bool_]:
-    """Return the pixels of `floors` beside a drop, those beside an unseen gap, and the drops."""
-    marks = np.zeros((3, *floors.shape), np.bool_)
+    """Return the pixels of `floors` beside a drop, and the drops."""
+    marks = np.zeros((2, *floors.shape), np.bool_)
     is_foot = np.zeros(floors.shape, np.bool_)  # Of a raised edge, and so level with other floor.
     for x, y in np.ndindex(floors.shape):
         if math.isnan(floors[x, y]):
@@ -216,13 +176,11 @@ def mark_rims(
             for j in _list_window(y, 1, floors.shape[1]):
                 if abs(floors[i, j] - floors[x, y]) * cell_m <= MIN_DROP_M:
                     continue
-                evidence = classify_drop(cells, crossings, i, j, float(floors[x, y]), cell_m)
-                marks[1, x, y] |= evidence == POSSIBLE_DROP
-                is_foot[i, j] |= evidence == NO_DROP
-                if evidence == SEEN_DROP:
-                    marks[0, x, y] = marks[2, i, j] = True
-                marks[1, x, y] |= may_hide_hole(cells, crossings, i, j, float(floors[x, y]), cell_m)
-    marks[2] &= ~is_foot
+                if is_drop(cells, crossings, i, j, float(floors[x, y]), cell_m):
+                    marks[0, x, y] = marks[1, i, j] = True
+                else:
+                    is_foot[i, j] = True
+    marks[1] &= ~is_foot
     return marks
 
 

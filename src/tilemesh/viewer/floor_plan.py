@@ -1,7 +1,8 @@
 """Classifies each position of a floor by whether a person can stand there.
 
 A pixel is free only with a mapped floor surface and free cells above it. Missing evidence
-always gives UNKNOWN.
+always gives UNKNOWN. The mapped surface can hide a small hole or lack a thin bar, so only a scout's
+verdict makes a pixel verified.
 """
 
 import math
@@ -14,6 +15,12 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.verification.layer import (
+    STOOPED_HEADROOM_M,
+    UPRIGHT_HEADROOM_M,
+    Verdict,
+    mark_verified,
+)
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
 from tilemesh.viewer.drops import MIN_DROP_M, mark_bottomless_holes, mark_rims, open_shafts
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
@@ -21,11 +28,11 @@ from tilemesh.viewer.tile_geometry import (
     CEILING,
     CROSSING_STEPS,
     FLOOR,
-    IS_UNDERSIDE,
     OBSTACLE,
     PIXELS_PER_CELL,
 )
 from tilemesh.viewer.unseen_spaces import mark_covered_columns
+from tilemesh.viewer.verification import find_verdicts
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
     MIN_LOW_BARRIER_M,
@@ -38,7 +45,6 @@ from tilemesh.viewer.volume import (
     refine_cells,
 )
 
-UPRIGHT_HEADROOM_M: Final = 1.8
 _CRAWL_HEADROOM_M: Final = 0.8
 _LEVEL_TOLERANCE_M: Final = 0.3
 """A surface this near to the floor's level is the floor itself."""
@@ -54,8 +60,8 @@ _MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
 _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
-_MIN_MAPPED_SHARE: Final = 0.8
-"""Of the deck within `_RIM_PIXELS` of a gap. Where less was seen, the gap is no evidence."""
+HEADROOM_ERROR_M: Final = 0.25
+"""The model flattens low objects, and rounds both a floor and its ceiling."""
 _NEIGHBORS: Final = np.ones((3, 3), bool)
 
 
@@ -70,7 +76,7 @@ class Space(IntEnum):
 
 WALKABLE_SPACES: Final = (Space.FREE, Space.LOW, Space.SLOPE)
 LEGEND: Final = {
-    Space.FREE: ("Free", "#ffffff"),
+    Space.FREE: ("Verified floor", "#ffffff"),
     Space.SLOPE: ("Slope, stairs, rubble", "#a9d4f5"),
     Space.LOW: (f"Headroom under {UPRIGHT_HEADROOM_M} m", "#ffc233"),
     Space.HOLE: ("Hole or drop", "#e0202e"),
@@ -78,6 +84,8 @@ LEGEND: Final = {
     Space.UNKNOWN: ("Unknown", "#8d949e"),
 }
 """Label and colour on the page and on paper. Unknown space is also hatched."""
+UNVERIFIED_LEGEND: Final = ("Mapped, not verified", "#c9b48a")
+"""Covers the colour of walkable floor."""
 
 
 @dataclass(frozen=True)
@@ -90,9 +98,20 @@ class FloorPlan:
     elevation_m: NDArray[np.float32]
     """Height of the walkable surface above the floor's level; 0 where there is none."""
     headroom_m: NDArray[np.float32]
-    """Confirmed open height above the walkable surface; 0 where there is none."""
+    """A lower bound of the open height above the walkable surface; 0 where there is none."""
     obstacle_m: NDArray[np.float32]
     """Height above the walkable surface of the faces beside the pixel's probe line, or 0."""
+    verdicts: NDArray[np.uint8]
+    """The `Verdict` on the walkable surface; `UNVERIFIED` where there is none."""
+
+    @property
+    def is_verified(self) -> NDArray[np.bool_]:
+        return mark_verified(self.verdicts)
+
+    @property
+    def is_unverified(self) -> NDArray[np.bool_]:
+        """Walkable floor that is only mapped."""
+        return np.isin(self.spaces, WALKABLE_SPACES) & ~self.is_verified
 
 
 def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
@@ -140,21 +159,26 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     is_void &= spaces == Space.BLOCKED
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     is_parapet = (spaces == Space.HOLE) & _mark_walls(cells, crossings, level, cell_m)
-    _mark_drops(spaces, elevation, cells, crossings, level, cell_m)
+    layer_verdicts = volume.compute_verdicts(window)
+    _mark_drops(spaces, elevation, cells, crossings, layer_verdicts, level, cell_m)
     spaces[is_parapet & (spaces == Space.UNKNOWN)] = Space.BLOCKED
     _block_obstacles(spaces, elevation, obstacle)
     floors = level + elevation / cell_m
     edge_headroom = (_measure_edge_ceilings(raw_cells, cells, crossings, floors) - floors) * cell_m
-    _limit_headroom(spaces, elevation, headroom, edge_headroom)
+    verdicts = find_verdicts(layer_verdicts, floors, cell_m)
+    _limit_headroom(spaces, elevation, headroom, edge_headroom, verdicts)
+    is_barrier = (
+        find_verdicts(layer_verdicts, np.nan_to_num(floors, nan=level), cell_m) == Verdict.BARRIER
+    )
+    spaces[is_barrier & (spaces != Space.HOLE)] = Space.BLOCKED
     is_covered = mark_covered_columns(volume, floor)
     is_covered = is_covered.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
     spaces[is_covered & (spaces == Space.BLOCKED)] = Space.UNKNOWN
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    elevation, headroom, obstacle = np.where(is_walkable, heights, 0).astype(np.float32)
+    verdicts[~is_walkable] = Verdict.UNVERIFIED
     return FloorPlan(
-        floor,
-        cell_m / PIXELS_PER_CELL,
-        spaces,
-        *np.where(is_walkable, heights, 0).astype(np.float32),
+        floor, cell_m / PIXELS_PER_CELL, spaces, elevation, headroom, obstacle, verdicts
     )
 
 
@@ -221,13 +245,14 @@ def _mark_drops(
     elevation: NDArray[np.float32],
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
+    verdicts: NDArray[np.uint8],
     level: float,
     cell_m: float,
 ) -> None:
     """Mark each drop as a hole, and its rim too, since the surface overhangs edges by a pixel."""
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     floors = np.where(is_walkable, level + elevation.astype(np.float64) / cell_m, np.nan)
-    is_rim, is_unseen_rim, is_drop = mark_rims(cells, crossings, floors, cell_m)
+    is_rim, is_drop = mark_rims(cells, crossings, floors, cell_m)
     # A gap is judged at the height of the nearest walkable pixel, which differs on a slope.
     distances, nearest = ndimage.distance_transform_cdt(~is_walkable, return_indices=True)
     is_near = (distances >= 0) & (distances <= _RIM_PIXELS)
@@ -238,18 +263,17 @@ def _mark_drops(
     is_void = (cells[x, y, layers] == CELL_FREE) & (layers + 1 <= decks[..., None])
     is_unseen = is_near & np.isnan(elevation) & ~is_void.any(axis=2)
     spaces[is_unseen & (spaces == Space.HOLE)] = Space.UNKNOWN
-    is_top = (crossings[slab][..., FLOOR] > 0) & (crossings[slab][..., IS_UNDERSIDE] == 0)
-    is_seen_through = is_drop | (cells[slab] == CELL_FREE).all(axis=2)
+    is_open = is_drop | (cells[slab] == CELL_FREE).all(axis=2) | np.isfinite(elevation)
+    is_hole = spaces == Space.HOLE
+    is_open = ndimage.binary_dilation(is_open & is_hole, _NEIGHBORS, _RIM_PIXELS, mask=is_hole)
+    spaces[is_hole & ~is_open] = Space.UNKNOWN
     rises_m = (elevation - (decks - level) * cell_m).astype(np.float32)
-    _classify_unseen_gaps(spaces, rises_m, is_seen_through, np.asarray(is_top.any(axis=2)))
     is_gap = (spaces == Space.UNKNOWN) & ~(rises_m >= -MIN_DROP_M)
     is_shaft = ndimage.binary_dilation(is_drop & is_gap, _NEIGHBORS, _RIM_PIXELS, mask=is_gap)
     is_shaft |= is_gap & mark_bottomless_holes(cells, crossings, level, cell_m)
+    is_shaft |= (is_gap | is_walkable) & (find_verdicts(verdicts, decks, cell_m) == Verdict.DROP)
     spaces[is_shaft] = Space.HOLE
     is_rim |= ndimage.binary_dilation(spaces == Space.HOLE, _NEIGHBORS)
-    # A stray patch on the wall of a shaft lies below the rim, where no gap is sought.
-    rims = ndimage.maximum_filter(np.where(is_unseen_rim, floors, -np.inf), 3)
-    spaces[is_unseen_rim | ((rims - floors) * cell_m > _LEVEL_TOLERANCE_M)] = Space.UNKNOWN
     spaces[is_rim & is_walkable] = Space.HOLE
 
 
@@ -282,6 +306,7 @@ def _limit_headroom(
     elevation: NDArray[np.float32],
     headroom: NDArray[np.float32],
     edge_headroom: NDArray[np.float64],
+    verdicts: NDArray[np.uint8],
 ) -> None:
     """Measure `headroom` from the highest adjacent ground to the lowest adjacent ceiling.
 
@@ -295,46 +320,13 @@ def _limit_headroom(
     excess_m = np.where(is_walkable, elevation + headroom - ceilings_m, 0)
     highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
     headroom -= np.where(highest_m - elevation <= _MAX_RISER_M, highest_m - elevation, 0)
-    spaces[is_walkable & (headroom < UPRIGHT_HEADROOM_M)] = Space.LOW
+    is_low = (headroom < UPRIGHT_HEADROOM_M) | (verdicts == Verdict.LOW)
+    spaces[is_walkable & is_low] = Space.LOW
     spaces[is_walkable & (headroom < _CRAWL_HEADROOM_M)] = Space.BLOCKED
-    least_m = np.where(spaces == Space.LOW, _CRAWL_HEADROOM_M, UPRIGHT_HEADROOM_M)
-    headroom[:] = np.maximum(headroom - excess_m.clip(0), least_m)
-
-
-def _classify_unseen_gaps(
-    spaces: NDArray[np.uint8],
-    elevation: NDArray[np.float32],
-    is_seen_through: NDArray[np.bool_],
-    has_top: NDArray[np.bool_],
-) -> None:
-    """Mark as unknown the gaps in the floor that are more likely unseen than open.
-
-    No ray gets through a small hole, so it shows only as a gap amid mapped floor. Rays also miss
-    single pixels, strips along walls, corners, and much of a floor that was seen only from afar.
-    `elevation` is above the surrounding deck. `has_top` marks the pixels whose slab was seen from
-    above.
-    """
-    is_drop, window = spaces == Space.HOLE, _NEIGHBORS
-    is_open = is_drop & (is_seen_through | np.isfinite(elevation))
-    is_gap = is_drop & ~ndimage.binary_dilation(is_open, window, _RIM_PIXELS, mask=is_drop)
-    gaps, gap_count = ndimage.label(is_gap)
-
-    def count_pixels(is_counted: NDArray[np.bool_]) -> NDArray[np.intp]:
-        return np.bincount(gaps[is_counted], minlength=gap_count + 1)
-
-    is_floor = np.isin(spaces, WALKABLE_SPACES) | is_drop
-    wall_counts = count_pixels(~ndimage.binary_erosion(is_floor))
-    is_wide = count_pixels(ndimage.binary_erosion(is_gap, window[1:, 1:])) > 0
-    gap_counts = count_pixels(is_gap)
-    is_enclosed = np.where(is_wide, 2 * wall_counts <= gap_counts, wall_counts == 0)
-    is_deck = mark_level_pixels(elevation) | (spaces == Space.UNKNOWN)
-    deck_share, top_share = (
-        ndimage.uniform_filter(is_counted.astype(np.float32), 2 * _RIM_PIXELS + 1)
-        for is_counted in (is_deck, is_deck & has_top)
-    )
-    sparse_counts = count_pixels(top_share < _MIN_MAPPED_SHARE * deck_share)
-    is_hole = is_enclosed & (gap_counts > 1) & (2 * sparse_counts <= gap_counts)
-    spaces[is_gap & ~is_hole[gaps]] = Space.UNKNOWN
+    verified_m = np.where(verdicts == Verdict.LOW, STOOPED_HEADROOM_M, UPRIGHT_HEADROOM_M)
+    least_m = np.minimum(verified_m * mark_verified(verdicts), headroom)
+    headroom[:] = np.maximum(headroom - excess_m.clip(0) - HEADROOM_ERROR_M, least_m.clip(0.1))
+    headroom[verdicts == Verdict.LOW] = STOOPED_HEADROOM_M
 
 
 @compile_kernel(nogil=True)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
-from tilemesh.viewer.drops import NO_DROP, SEEN_DROP, classify_drop, may_hide_hole
+from tilemesh.viewer.drops import is_drop
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
@@ -76,8 +76,6 @@ class RouteGraph(NamedTuple):
     """Side of the largest square of linked nodes that each node anchors; 0 for other indices."""
     is_rough: NDArray[np.bool_]
     """Whether a node is on stairs, rubble or a steep slope."""
-    is_bridged: NDArray[np.bool_]
-    """Whether a node has no mapped surface, and its floor is that of its neighbours."""
     spacing_m: float
     is_walking: bool
 
@@ -105,9 +103,7 @@ def build_graph(
     spacing_m = cell_m / (PIXELS_PER_CELL if is_walking else 1)
     if is_walking:
         floors, ceilings, obstacles = _find_surfaces(cells, crossings, cell_m)
-        is_bridged = np.isnan(floors)
         _bridge_cracks(cells, crossings, floors, ceilings, cell_m)
-        is_bridged &= ~np.isnan(floors)
         links, is_rough = _link_nodes(floors, True)
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
@@ -120,10 +116,9 @@ def build_graph(
     else:
         floors, bottoms, ceilings = _find_free_cells(cells, cell_m, math.ceil(height_m / cell_m))
         links, is_rough = _link_nodes(floors, False)
-        is_bridged = np.zeros_like(is_rough)
     headrooms = _unlink_low_openings(bottoms, ceilings, links, height_m)
     sizes = measure_squares(headrooms >= height_m, links)
-    return RouteGraph(floors, headrooms, links, sizes, is_rough, is_bridged, spacing_m, is_walking)
+    return RouteGraph(floors, headrooms, links, sizes, is_rough, spacing_m, is_walking)
 
 
 @compile_kernel(nogil=True)
@@ -181,7 +176,8 @@ def _bridge_cracks(
     """Give a floor to each pixel of an occupied cell that its neighbours show to be solid.
 
     The mesh is not watertight, so a probe line can pass between the patches of a floor. On stairs,
-    a camera below sees the risers and misses whole treads.
+    a camera below sees the risers and misses whole treads. Such a floor is only a candidate: like
+    any other, it is unverified without a verdict.
     """
     run_count, levels = floors.shape[2], np.empty((PLUS_XY, 2), np.float32)
     for i, j, z in np.ndindex(max(floors.shape[0] - 4, 0), max(floors.shape[1] - 4, 0), run_count):
@@ -198,10 +194,7 @@ def _bridge_cracks(
             layer = int(floor / cell_m)
             top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
             is_solid = cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]
-            if (
-                is_solid
-                and classify_drop(cells, crossings, x, y, floor / cell_m, cell_m) == NO_DROP
-            ):
+            if is_solid and not is_drop(cells, crossings, x, y, floor / cell_m, cell_m):
                 floors[x, y, z] = floor
 
 
@@ -447,7 +440,7 @@ def mark_drop_edges(
             i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
             if 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]:
                 height = float(floors[x, y, z]) / cell_m
-                if classify_drop(cells, crossings, i, j, height, cell_m) == SEEN_DROP:
+                if is_drop(cells, crossings, i, j, height, cell_m):
                     edges[x, y, z] |= 1 << move
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
@@ -466,25 +459,18 @@ def mark_drop_edges(
 
 
 @compile_kernel(nogil=True)
-def mark_unseen_edges(
-    graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
-) -> NDArray[np.bool_]:
-    """Mark a person's nodes beside unseen ground that may be a drop, or on an unseen tread."""
-    floors, cell_m = graph.floors, graph.spacing_m * PIXELS_PER_CELL
-    is_edge, is_bridged = np.zeros(floors.shape, np.bool_), graph.is_bridged
-    for x, y, z in np.ndindex(floors.shape):
-        for move in range(0 if math.isnan(floors[x, y, z]) else UP):
-            i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
-            if not (0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]):
-                continue
-            floor, dz = float(floors[x, y, z]) / cell_m, graph.links[x, y, z, move]
-            if dz == NO_LINK:
-                is_edge[x, y, z] |= may_hide_hole(cells, crossings, i, j, floor, cell_m)
-                is_edge[x, y, z] |= classify_drop(cells, crossings, i, j, floor, cell_m) != NO_DROP
-            elif is_bridged[i, j, z + dz]:
-                is_edge[x, y, z] |= is_bridged[x, y, z]
-                is_edge[x, y, z] |= may_hide_hole(cells, crossings, i, j, floor, cell_m)
-    return is_edge
+def _unlink_removed_nodes(is_node: NDArray[np.bool_], links: NDArray[np.int8]) -> None:
+    for x, y, z, move in np.ndindex(*is_node.shape, UP):
+        dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
+        if dz != NO_LINK and not (is_node[x, y, z] and is_node[x + dx, y + dy, z + dz]):
+            links[x, y, z, move] = NO_LINK
+
+
+def select_nodes(graph: RouteGraph, is_kept: NDArray[np.bool_]) -> RouteGraph:
+    """Return the part of a person's `graph` that `is_kept`."""
+    links, is_node = graph.links.copy(), is_kept & (graph.sizes > 0)
+    _unlink_removed_nodes(is_node, links)
+    return graph._replace(links=links, sizes=measure_squares(is_node, links))
 
 
 @compile_kernel(nogil=True)

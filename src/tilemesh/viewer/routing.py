@@ -1,6 +1,7 @@
 """Routes through known free space, or the reason why there is none."""
 
 import bisect
+import copy
 import functools
 import itertools
 import math
@@ -13,29 +14,38 @@ from numpy.typing import NDArray
 from scipy import ndimage
 from scipy.spatial import KDTree
 
+from tilemesh.model.verification.layer import LAYER_BIAS_CELLS, STOOPED_HEADROOM_M, Verdict
 from tilemesh.protocol.geometry import CELL_FREE, Vector
 from tilemesh.viewer.drops import open_shafts
-from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, is_below_split_level
+from tilemesh.viewer.floor_plan import (
+    HEADROOM_ERROR_M,
+    WALKABLE_SPACES,
+    FloorPlan,
+    Space,
+    is_below_split_level,
+)
 from tilemesh.viewer.floors import Floor
-from tilemesh.viewer.rails import list_open_spans
 from tilemesh.viewer.route_ends import lift_start, mark_beyond_slabs, mark_beyond_walls
 from tilemesh.viewer.route_graph import (
     Footprint,
+    RouteGraph,
     build_graph,
     dilate_nodes,
     mark_anchors,
     mark_bridges,
     mark_drop_edges,
     mark_squeezes,
-    mark_unseen_edges,
     measure_body,
     measure_chord,
     measure_squares,
+    select_nodes,
     weigh_edge_extensions,
 )
 from tilemesh.viewer.route_search import COST_PER_MOVE, search_paths
+from tilemesh.viewer.route_stretches import Stretch, list_stretches, measure_length
 from tilemesh.viewer.tile_geometry import CROSSING_CHANNELS, PIXELS_PER_CELL
-from tilemesh.viewer.volume import MAX_CLIMB_M, Volume, compute_flight_cells, refine_cells
+from tilemesh.viewer.verification import find_verdicts, mark_verified_height
+from tilemesh.viewer.volume import Volume, close_barriers, compute_flight_cells, refine_cells
 
 MAX_WIDTH_M: Final = 3.0
 """The widest body, and the width at which a passage is no longer measured."""
@@ -47,7 +57,8 @@ _LEDGE_PENALTY: Final = 100
 _MARGIN_PENALTY: Final = 30
 _SQUEEZE_PENALTY: Final = 20
 _ROUGH_PENALTY: Final = 6
-"""The detour, in moves, that avoids one move by a hazard, a drop or a wall, or on rough ground."""
+_UNVERIFIED_PENALTY: Final = 2
+"""The detour, in moves, that avoids one move by a hazard, a drop or a wall, or on such ground."""
 _MAX_EDGE_WEIGHT: Final = 16
 """Keeps the penalty of an edge's extension below that of a hazard on a fine grid."""
 _LEDGE_DISTANCE_M: Final = 0.5
@@ -73,8 +84,6 @@ _MAX_DESCENT_M: Final = 1.6
 _MIN_REACHED_M2: Final = 20.0
 _MIN_REACHED_SHARE: Final = 0.5
 """A route that reaches less than both of a floor's level ground ends on a landing."""
-_RAIL_TOLERANCE_M: Final = 0.25
-"""An unseen rail may be this far above or below the mapped top of its post."""
 _HOVER_HEIGHT_M: Final = 1.0
 _VERTICAL_WEIGHT: Final = 10.0
 """Makes the closest reachable point prefer the target's floor to the point directly below it."""
@@ -128,7 +137,7 @@ class Hazard:
 
 @dataclass(frozen=True)
 class Passage:
-    """The confirmed free space at one point of a route."""
+    """Lower bounds of the free space at one point of a route."""
 
     position: Vector
     width_m: float
@@ -151,10 +160,13 @@ class Route:
     """The tiles that the route crosses."""
     hazards: list[int] = field(default_factory=list)
     """The ids of the hazard markers that the route cannot avoid, or that are at its target."""
-    ledge: Vector | None = None
-    """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
-    railing_gap: Vector | None = None
-    """The first point at which the body passes between posts, where a thin rail may be unseen."""
+    is_verified: bool = False
+    unverified_stretches: list[Stretch] = field(default_factory=list)
+    """Where the body is not wholly on verified floor. A drone's route is one such stretch."""
+    unverified_tiles: list[int] = field(default_factory=list)
+    drop_stretches: list[Stretch] = field(default_factory=list)
+    """Where a person's centre may be within 0.5 m of a known drop."""
+    hazard_stretches: list[Stretch] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -179,8 +191,7 @@ def load_route_kernels() -> None:
     mark_bridges(graph, mark_drop_edges(graph, pixels, crossings), 1.0)
     mark_squeezes(graph, cells, Footprint(1, 0), 1.0)
     weigh_edge_extensions(graph, 1)
-    list_open_spans(pixels, crossings)
-    dilate_nodes(mark_unseen_edges(graph, pixels, crossings), graph.links)
+    select_nodes(graph, dilate_nodes(graph.is_rough, graph.links))
     graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
     nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
     is_open = mark_anchors(graph, footprint, np.ones((1, 1), bool))
@@ -196,6 +207,8 @@ class RoutePlanner:
         self._grid, self._cells, self._body = volume.grid, volume.cells, body
         cell_m, is_walking = float(self._grid.cell_m), body.traveler == "person"
         self._refined = cells = refine_cells(volume.cells, volume.crossings)
+        verdicts = volume.compute_verdicts()
+        close_barriers(cells, verdicts, cell_m)
         if is_walking:
             crossings = open_shafts(cells, volume.crossings, cell_m)
         else:
@@ -206,19 +219,32 @@ class RoutePlanner:
             max(1, math.ceil(body.width_m / graph.spacing_m - 1e-6))
         )
         self._hazard_radius_m = HAZARD_RADIUS_M + self._footprint.span * graph.spacing_m / 2
-        self._is_ledge, self._is_railing_gap = np.zeros((2, graph.sizes.size), bool)
+        self._is_ledge = np.zeros(graph.sizes.size, bool)
         self._penalties = np.zeros(graph.sizes.size, np.uint16)
-        self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
+        self._verified_planner: RoutePlanner | None = None
+        """The same for a person on verified floor alone."""
+        self._verified_height_m = 0.0
         if is_walking:
-            self._weigh_ground(cells, crossings)
             self._height_offset_m = 0.0
-        self._weigh_railing_gaps(self._refined, crossings)
-        is_allowed = np.ones(graph.sizes.shape[:2], bool)
-        self._is_open = mark_anchors(self._graph, self._footprint, is_allowed)
+            verdicts = find_verdicts(verdicts, graph.floors / cell_m, cell_m)
+            is_low, headrooms = verdicts == Verdict.LOW, graph.headrooms
+            headrooms[is_low] = headrooms[is_low].clip(max=STOOPED_HEADROOM_M + HEADROOM_ERROR_M)
+            self._weigh_ground(cells, crossings, verdicts == Verdict.DROP)
+            self._weigh_verdicts(verdicts)
+        else:
+            self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
+        self._is_open = _mark_all_anchors(self._graph, self._footprint)
 
-    def _weigh_ground(self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
-        """Close each narrow bridge between two drops, and set `_is_ledge` and `_penalties`."""
-        graph, side = self._graph, self._footprint.side
+    def _weigh_ground(
+        self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8], is_drop: NDArray[np.bool_]
+    ) -> None:
+        """Close each narrow bridge between two drops, and set `_is_ledge` and `_penalties`.
+
+        `is_drop` marks the nodes of mapped floor that a scout has seen through.
+        """
+        is_rim = dilate_nodes(is_drop, self._graph.links)
+        self._graph = graph = select_nodes(self._graph, ~is_drop) if is_drop.any() else self._graph
+        side = self._footprint.side
         is_node, edges = graph.sizes > 0, mark_drop_edges(graph, cells, crossings)
         if not self._body.crosses_bridges:
             is_wide = is_node & ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
@@ -228,7 +254,7 @@ class RoutePlanner:
             self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
         is_inner = is_node & ~mark_bridges(graph, edges, _FLAGGED_BRIDGE_M) & (edges == 0)
         is_at_edge = measure_squares(is_inner, graph.links).ravel() < side
-        is_margin = (edges > 0) | mark_unseen_edges(graph, cells, crossings)
+        is_margin = (edges > 0) | is_rim
         for _ in range(math.ceil(_LEDGE_DISTANCE_M / graph.spacing_m - side / 2 - 1e-6)):
             is_margin = dilate_nodes(is_margin, graph.links)
         self._is_ledge = measure_squares(is_inner & ~is_margin, graph.links).ravel() < side
@@ -241,21 +267,16 @@ class RoutePlanner:
         weights = weigh_edge_extensions(graph, side).ravel()
         self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
 
-    def _weigh_railing_gaps(self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> None:
-        """Set `_is_railing_gap`, and add to `_penalties` there."""
-        graph, spans = self._graph, list_open_spans(cells, crossings)
-        x, y = spans[:, :2].astype(int).T // (1 if graph.is_walking else PIXELS_PER_CELL)
-        heights_m = spans[:, 2:] * self._grid.cell_m - graph.floors[x, y]
-        low_m, high_m = MAX_CLIMB_M, self._body.height_m
-        if not graph.is_walking:
-            low_m, high_m = -_RAIL_TOLERANCE_M, high_m + _RAIL_TOLERANCE_M
-        rows, z = np.nonzero((heights_m > low_m) & (heights_m < high_m))
-        is_clear = graph.sizes > 0
-        is_clear[x[rows], y[rows], z] = False
-        sizes = measure_squares(is_clear, graph.links)
-        side = self._footprint.side
-        self._is_railing_gap = ((sizes < side) & (graph.sizes >= side)).ravel()
-        self._penalties[self._is_railing_gap] += _MARGIN_PENALTY
+    def _weigh_verdicts(self, verdicts: NDArray[np.uint8]) -> None:
+        """Set `_verified_planner`, and add to `_penalties` on unverified floor."""
+        graph, footprint = self._graph, self._footprint
+        planner = self._verified_planner = copy.copy(self)
+        planner._graph = select_nodes(graph, mark_verified_height(verdicts, self._body.height_m))
+        planner._verified_height_m = self._body.height_m
+        planner._is_open = _mark_all_anchors(planner._graph, footprint)
+        is_clear = _mark_all_anchors(select_nodes(graph, verdicts != Verdict.CONFINED), footprint)
+        self._penalties[~planner._is_open] += _UNVERIFIED_PENALTY
+        self._penalties[~is_clear] += _MARGIN_PENALTY
 
     def find_route(
         self,
@@ -285,28 +306,59 @@ class RoutePlanner:
         reason, goal, parents = self._search_target(query, self._footprint, self._is_open)
         if reason:
             return Route(reason, closest_point=self._find_closest(parents, query.target_m))
-        path = [goal]
-        while parents[path[-1]] != path[-1]:
-            path.append(int(parents[path[-1]]))
-        path.reverse()
-        passages = [self._measure_passage(node) for node in path]
+        planner, path = self, _trace_path(goal, parents)
+        if verified_path := self._find_verified_path(query, path):
+            planner, path = self._verified_planner or self, verified_path
+        passages = [planner._measure_passage(node) for node in path]
         points = [passage.position for passage in passages]
+        tightest, is_unverified = planner._find_tightest(query, passages), np.ones(len(path), bool)
+        if self._verified_planner:
+            is_unverified = ~self._verified_planner._is_open[path]
+        if planner is self:  # A mapped obstacle can reach up to the centre of a free pixel.
+            tightest = replace(tightest, width_m=max(tightest.width_m - plan.pixel_m, 0))
         exposed_m = np.vstack([self._get_positions(np.array(path), self._footprint), target_m])
-        headrooms_m = self._graph.headrooms.flat[[*path, goal]]
+        headrooms_m = self._graph.headrooms.flat[[*path, path[-1]]]
+        is_exposed = {
+            key: self._is_near_hazard(exposed_m, headrooms_m, hazards[key]) for key in hazards
+        }
         return Route(
             points=points,
-            length_m=sum(itertools.starmap(math.dist, itertools.pairwise(points))),
-            tightest=self._find_tightest(query, passages),
+            length_m=measure_length(points),
+            tightest=tightest,
             min_headroom_m=min(passage.headroom_m for passage in passages),
             tiles=self._list_tiles(points),
-            hazards=[
-                key
-                for key in hazards
-                if self._is_near_hazard(exposed_m, headrooms_m, hazards[key]).any()
-            ],
-            ledge=next(itertools.compress(points, self._is_ledge[path]), None),
-            railing_gap=next(itertools.compress(points, self._is_railing_gap[path]), None),
+            hazards=[key for key in hazards if is_exposed[key].any()],
+            is_verified=not is_unverified.any(),
+            unverified_stretches=list_stretches(points, is_unverified),
+            unverified_tiles=self._list_floor_tiles(exposed_m[:-1][is_unverified]),
+            drop_stretches=list_stretches(points, self._is_ledge[path]),
+            hazard_stretches=list_stretches(points, penalties[path] == _HAZARD_PENALTY),
         )
+
+    def _find_verified_path(self, query: _Query, path: list[int]) -> list[int]:
+        """Return a path on verified floor that starts as near as `path`, and is as safe."""
+        if (planner := self._verified_planner) is None:
+            return []
+        reason, goal, parents = planner._search_target(query, self._footprint, planner._is_open)
+        if reason:
+            return []
+        paths = path, _trace_path(goal, parents)
+        starts_m = self._get_positions(np.array([nodes[0] for nodes in paths]), self._footprint)
+        gap_m, verified_gap_m = np.linalg.norm((starts_m - query.start_m)[:, :2], axis=1)
+        counts = [np.count_nonzero(query.penalties[nodes] == _HAZARD_PENALTY) for nodes in paths]
+        return (
+            paths[1] if verified_gap_m <= gap_m + _START_SPREAD_M and counts[1] <= counts[0] else []
+        )
+
+    def _list_floor_tiles(self, positions: NDArray[np.float64]) -> list[int]:
+        """Return the tiles whose verdicts a person at `positions` depends on."""
+        grid, radius_m = self._grid, self._footprint.span * self._graph.spacing_m / 2 - 1e-6
+        corners = radius_m * np.array([(-1, -1, 0), (-1, 1, 0), (1, -1, 0), (1, 1, 0)])
+        points = (positions[:, None] + corners).reshape(-1, 3) - grid.origin
+        points[:, 2] -= LAYER_BIAS_CELLS * grid.cell_m
+        indices = np.clip(points // grid.tile_size_m, 0, np.subtract(grid.shape, 1)).astype(int)
+        tiles = {grid.get_tile_id(*index) for index in indices.tolist()}
+        return sorted(tiles) if self._graph.is_walking else []
 
     def list_reachable_floors(
         self, start_m: Vector, interiors: Mapping[Floor, NDArray[np.bool_]]
@@ -438,7 +490,7 @@ class RoutePlanner:
                 self._grid, self._crossings, target_m + offsets, query.tap_z_m
             )
         goals = nodes[is_goal]
-        penalties = np.maximum(query.penalties[goals], _ROUGH_PENALTY)
+        penalties = np.maximum(query.penalties[goals], _ROUGH_PENALTY + _UNVERIFIED_PENALTY)
         return goals[np.lexsort((np.linalg.norm(offsets[is_goal], axis=1), penalties))]
 
     def _find_sources(
@@ -514,6 +566,7 @@ class RoutePlanner:
         graph, footprint = self._graph, self._footprint
         x, y, z = map(int, np.unravel_index(node, graph.sizes.shape))
         floor_m, headroom_m = measure_body(graph, x, y, z, footprint)
+        headroom_m = max(headroom_m - HEADROOM_ERROR_M * graph.is_walking, self._verified_height_m)
         x_m, y_m = ((index + footprint.side / 2) * graph.spacing_m for index in (x, y))
         return Passage(
             _round_position(np.add((x_m, y_m, floor_m + self._height_offset_m), self._grid.origin)),
@@ -570,6 +623,17 @@ class RoutePlanner:
                 for index in itertools.product(*map(range, first, last + 1))
             }
         )
+
+
+def _mark_all_anchors(graph: RouteGraph, footprint: Footprint) -> NDArray[np.bool_]:
+    return mark_anchors(graph, footprint, np.ones(graph.sizes.shape[:2], bool))
+
+
+def _trace_path(goal: int, parents: NDArray[np.int32]) -> list[int]:
+    path = [goal]
+    while parents[path[-1]] != path[-1]:
+        path.append(int(parents[path[-1]]))
+    return path[::-1]
 
 
 def _round_position(position: NDArray[np.float64]) -> Vector:

@@ -40,7 +40,7 @@ class LiveViewer:
     def __init__(
         self,
         tablet_directory: Path,
-        set_priority_tiles: Callable[[Sequence[int]], None],
+        set_priority_tiles: Callable[[Sequence[int], bool], None],
         get_time: Callable[[], float],
         endpoint: Endpoint,
         run_id: str,
@@ -116,12 +116,13 @@ class LiveViewer:
             return
         if record != self._priority_record:
             self._priority_record = record
-            self._set_priority_tiles(record["tiles"] if record else [])
+            record = record or {}
+            self._set_priority_tiles(record.get("tiles", []), record.get("verifies_floor", False))
 
 
 def start_live_viewer(
     tablet_directory: Path,
-    set_priority_tiles: Callable[[Sequence[int]], None],
+    set_priority_tiles: Callable[[Sequence[int], bool], None],
     get_time: Callable[[], float],
     host: str,
     port: int,

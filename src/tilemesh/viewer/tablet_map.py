@@ -97,7 +97,10 @@ class TabletMap:
 
     def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
         tiles = list_source_tiles(self.grid, floor)
-        sequences = [snapshot.get_sequence(tile) for tile in tiles]
+        sequences = [
+            *map(snapshot.get_sequence, tiles),
+            *snapshot.radius_codes[tiles.start : tiles.stop],
+        ]
         cached = self._plans.get((floor.index, floor.deck))
         if cached and cached[0] == sequences and cached[1].floor == floor:
             return cached[1]
@@ -258,7 +261,7 @@ class TabletMap:
         load_atlas_kernels(self.grid)
 
     def _get_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
-        key = body, tuple(view.sequence for view in snapshot.views.values())
+        key = body, (*(view.sequence for view in snapshot.views.values()), *snapshot.radius_codes)
         with self._planner_lock:
             if key not in self._planners:
                 self._planners[key] = RoutePlanner(self._copy_volume(snapshot), body)

@@ -10,10 +10,11 @@ from numpy.typing import NDArray
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.surface.extraction import Surface
+from tilemesh.model.verification import layer as verification
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS, TileGrid
 
-PIXELS_PER_CELL: Final = 2
+PIXELS_PER_CELL: Final = verification.PIXELS_PER_CELL
 """Vertical probe lines per cell, along x and along y. Floor plans have one pixel per line."""
 TILE_CROSSINGS: Final = (
     TILE_CELLS[0] * PIXELS_PER_CELL,
@@ -42,6 +43,8 @@ class TileGeometry:
     """(16, 16, 6, 4) the CROSSING_CHANNELS of each probe line in each cell."""
     surface: Surface
     evidence_m2: float
+    verdicts: NDArray[np.uint8]
+    """(16, 16, 6) the scouts' `Verdict` on the floor of each pixel in each layer."""
 
 
 def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
@@ -52,7 +55,8 @@ def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
     local = (surface.vertices - np.array(grid.get_tile_origin(stored.tile))) / grid.cell_m
     rasterize_crossings(local, np.ascontiguousarray(surface.faces), view.cells, crossings)
     evidence_m2 = float(view.evidence) * (grid.cell_m / _NOMINAL_CELL_M) ** 2
-    return TileGeometry(view.cells, crossings, surface, evidence_m2)
+    verdicts = verification.unpack_values(view.verification)
+    return TileGeometry(view.cells, crossings, surface, evidence_m2, verdicts)
 
 
 @compile_kernel(nogil=True)

@@ -23,7 +23,7 @@ def get_tile_uncertainty(snapshot: Snapshot, tile: int) -> float:
     """Return the 90% radius of the tile's least certain writer in metres, or 0 without a view."""
     if tile not in snapshot.views:
         return 0.0
-    codes = snapshot.status.tile_uncertainties if snapshot.status else b""
+    codes = snapshot.radius_codes
     return max(round(codes[tile] * UNCERTAINTY_UNIT_M, 2) if codes else 0, BASE_UNCERTAINTY_M)
 
 

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.verification.layer import UPRIGHT_HEADROOM_M, Verdict
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import (
     CELL_FREE,
@@ -22,8 +23,8 @@ from tilemesh.protocol.geometry import (
     TileGrid,
     get_tile_slices,
 )
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M, UNCERTAINTY_UNIT_M
 from tilemesh.viewer.archive import Snapshot
-from tilemesh.viewer.rails import close_rail_gaps
 from tilemesh.viewer.tile_geometry import (
     CEILING,
     CROSSING_CHANNELS,
@@ -35,6 +36,7 @@ from tilemesh.viewer.tile_geometry import (
     TILE_CROSSINGS,
     TileGeometry,
 )
+from tilemesh.viewer.verification import limit_verdicts
 
 MAX_CLIMB_M: Final = 0.45
 """The highest step or obstacle on a person's route."""
@@ -43,7 +45,7 @@ MIN_LOW_BARRIER_M: Final = 0.2
 STEP_RADIUS_PIXELS: Final = 3
 """Within this distance, stairs span over MAX_CLIMB_M, and a single step does not."""
 _SLAB_CELLS: Final = 0.5
-"""The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
+"""The assumed thickness of a slab or a flight of stairs that was seen only from above."""
 _MIN_SHEET_CELLS: Final = 0.05
 """Crossings that are nearer to each other are the same side of a slab."""
 
@@ -59,15 +61,30 @@ class Volume:
         self.crossings = np.zeros(
             (*np.multiply(grid.shape, TILE_CROSSINGS), len(CROSSING_CHANNELS)), np.uint8
         )
+        self.verdicts = np.zeros(self.crossings.shape[:3], np.uint8)
+        self.radius_codes = b""
+        """By tile, as `SwarmStatus.tile_uncertainties`."""
 
     def copy(self) -> "Volume":
         volume = copy.copy(self)
         volume._sequences = self._sequences.copy()
         volume.cells, volume.crossings = self.cells.copy(), self.crossings.copy()
+        volume.verdicts = self.verdicts.copy()
         return volume
+
+    def compute_verdicts(self, layers: slice = slice(None)) -> NDArray[np.uint8]:
+        """Return the verdicts in `layers`, less what the uncertainty of poses may have moved."""
+        grid, pixel_m = self.grid, self.grid.cell_m / PIXELS_PER_CELL
+        codes = np.frombuffer(self.radius_codes.ljust(grid.tile_count, b"\0"), np.uint8)
+        excess_m = (codes * UNCERTAINTY_UNIT_M - BASE_UNCERTAINTY_M - 1e-6).clip(0)
+        margins = np.ceil(excess_m / pixel_m).clip(max=255).astype(np.uint8)
+        margins = margins.reshape(grid.shape[::-1]).T.repeat(TILE_CELLS[2], 2)[:, :, layers]
+        margins = margins.repeat(TILE_CROSSINGS[0], 0).repeat(TILE_CROSSINGS[1], 1)
+        return limit_verdicts(self.verdicts[:, :, layers], margins)
 
     def update_tiles(self, snapshot: Snapshot, tiles: Iterable[int]) -> None:
         """Make `tiles` equal to their content in `snapshot`."""
+        self.radius_codes = snapshot.radius_codes
         for tile in tiles:
             if snapshot.get_sequence(tile) == self._sequences[tile]:
                 continue
@@ -78,6 +95,8 @@ class Volume:
             )
             self.cells[get_tile_slices(self.grid, tile)] = cells
             self.crossings[get_tile_slices(self.grid, tile, TILE_CROSSINGS)] = crossings
+            verdicts = geometry.verdicts if geometry else Verdict.UNVERIFIED
+            self.verdicts[get_tile_slices(self.grid, tile, TILE_CROSSINGS)] = verdicts
             self._sequences[tile] = snapshot.get_sequence(tile)
 
 
@@ -86,8 +105,7 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
     """Return a column of CELL_* values for each pixel.
 
     A quarter of an occupied cell is free if it holds no surface and borders a free cell of its
-    layer. Otherwise a wall would take up to a whole cell from the passage beside it. A gap in a
-    rail is unknown.
+    layer. Otherwise a wall would take up to a whole cell from the passage beside it.
     """
     refined = np.empty(crossings.shape[:3], np.uint8)
     for i, j in np.ndindex(crossings.shape[:2]):
@@ -108,8 +126,15 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
                 and refined[i, j, z - 1] == refined[i, j, z + 1] == CELL_FREE
             ):
                 refined[i, j, z] = CELL_OCCUPIED  # The surface of an adjacent cell reaches into it.
-    close_rail_gaps(refined, crossings)
     return refined
+
+
+def close_barriers(refined: NDArray[np.uint8], verdicts: NDArray[np.uint8], cell_m: float) -> None:
+    """Make the free pixels of `refined` unknown where a scout has hit a bar above the floor."""
+    x, y, z = np.nonzero(verdicts == Verdict.BARRIER)
+    for offset in range(1, math.ceil(UPRIGHT_HEADROOM_M / cell_m)):
+        pixels = x, y, np.minimum(z + offset, refined.shape[2] - 1)
+        refined[pixels] = np.where(refined[pixels] == CELL_FREE, CELL_UNKNOWN, refined[pixels])
 
 
 def compute_flight_cells(cells: NDArray[np.uint8], refined: NDArray[np.uint8]) -> NDArray[np.uint8]:
@@ -134,7 +159,8 @@ def probe_floor(
 ) -> tuple[float, int]:
     """Descend from the free cell at `layer` through known cells to the first surface.
 
-    Returns its height, or NaN if there is none, and the lowest free layer on the way.
+    Returns its height, or NaN if there is none or it was seen only from below, and the lowest free
+    layer on the way.
     """
     free_layer = layer
     for current in range(layer, max(lowest_layer, 0) - 1, -1):
@@ -142,7 +168,7 @@ def probe_floor(
             free_layer = current
         if line[current, FLOOR]:
             height = current + (line[current, FLOOR] - 1) / CROSSING_STEPS
-            return height + _SLAB_CELLS * line[current, IS_UNDERSIDE], free_layer
+            return math.nan if line[current, IS_UNDERSIDE] else height, free_layer
         if column[current] == CELL_UNKNOWN:
             break
     return math.nan, free_layer

@@ -45,7 +45,6 @@ from tilemesh.model.sampling import (
     gap_patches,
     mapped_tile,
     moved_surface,
-    open_grids,
     thin_returns,
     tile_borders,
     tile_samples,
@@ -325,11 +324,6 @@ class SampleStore:
         added = moved_surface.create_replacements(entry.patches, samples.patches)
         samples.patches = np.concatenate([samples.patches, added])
         mapped, is_contradicted = self._build_coverage(entry)
-        scores = samples.patches["miss_score"]
-        indices = open_grids.find_doubtful_patches(
-            samples.patches, entry.patches, self._charge_operations
-        )
-        scores[indices] = scores[indices].clip(1)  # A patch with a miss goes into no delta.
         classes = self._classify_patches(samples.patches, mapped)
         indices = self._match_replacements(entry, samples)
         moved_surface.set_distances(entry.patches, samples.patches, indices)

@@ -19,14 +19,18 @@ FIRST_SLICE_M: Final = 0.15
 """Above the surface. The slices end 0.1 m above a standing person, and 0.15 m above a stooped one
 without the last, which covers the noise of a frame."""
 HORIZON_M: Final = SLICE_M / 2 + 0.05
-"""A slice this near to the camera's height is not swept: a level bar at that height stays between
-the same two rows, wherever the camera moves."""
+"""A level bar at the camera's height stays between the same two rows of the image. So level flight
+gives a slice this near to that height at most half of its sweeps."""
 MAX_STEP_M: Final = 0.42
 SWEEPS_PER_HIT: Final = 32
 """The unit of `sweeps`: this many are one expected hit on a bar of 20 mm."""
 MIN_SWEEPS: Final = 3 * SWEEPS_PER_HIT // 2
+HIT_SWEEPS: Final = -MIN_SWEEPS // 2
+"""A slice with fewer sweeps holds something. One between this and 0 is only in doubt."""
 MIN_BARRIER_SCORE: Final = 8
-MIN_PASS_SCORE: Final = 5
+MIN_DROP_SCORE: Final = 5
+PASS_WEIGHT: Final = 8
+"""One ray that passes through the floor outweighs this many that end on it."""
 
 COLUMN_DTYPE: Final = np.dtype(
     [
@@ -40,6 +44,7 @@ COLUMN_DTYPE: Final = np.dtype(
         ("pass_score", np.int8),
         ("drop_score", np.int8),
         ("barrier_score", np.int8),
+        ("is_wall", np.bool_),  # It has had a solid surface just above the highest step.
     ]
 )
 
@@ -47,8 +52,6 @@ _MIN_FRAME_COUNT: Final = 2
 _MIN_CENTRAL_COUNT: Final = 2
 _MAX_RETURNS_PER_CENTRAL: Final = 8
 """The rim and the far wall of a hole give returns near a pixel's border only."""
-_WALL_SLICE_COUNT: Final = 3
-"""A hit in these slices is a wall or a rail, which nobody steps past."""
 _MAX_FLAT_RISE_M: Final = 0.07
 _FLAT, _UNEVEN, _LOW, _CONFINED, _BARRIER, _DROP = map(int, list(Verdict)[1:])
 
@@ -98,7 +101,7 @@ def is_supported(column: Record) -> bool:
         column.frame_count >= _MIN_FRAME_COUNT
         and central_count >= _MIN_CENTRAL_COUNT
         and central_count * _MAX_RETURNS_PER_CENTRAL >= column.return_count
-        and column.pass_score <= 0
+        and column.pass_score <= -PASS_WEIGHT
     )
 
 
@@ -116,14 +119,14 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
 
     Noise moves returns by several centimetres, so a pixel can seem supported up to its centre.
     """
-    if column.drop_score >= MIN_PASS_SCORE:
+    if column.drop_score >= MIN_DROP_SCORE:
         return _DROP
     if column.barrier_score >= MIN_BARRIER_SCORE:
         return _BARRIER
     sweeps, top_sweeps = get_least_sweeps(column, SLICE_COUNT - 1), column.sweeps[SLICE_COUNT - 1]
-    if sweeps < 0:
+    if sweeps < HIT_SWEEPS:
         return _CONFINED
-    if sweeps < MIN_SWEEPS or 0 <= top_sweeps < MIN_SWEEPS or not is_supported(column):
+    if sweeps < MIN_SWEEPS or HIT_SWEEPS <= top_sweeps < MIN_SWEEPS or not is_supported(column):
         return 0
     is_uneven = column.relief_score > 0
     for i in range(x - 1, x + 2):
@@ -132,7 +135,8 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
             if page < 0:
                 return 0
             other = window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS]
-            if get_least_sweeps(other, _WALL_SLICE_COUNT) >= 0:
+            is_wall = other.is_wall and get_least_sweeps(other, SLICE_COUNT) < 0
+            if not (is_wall and other.pass_score <= 0):
                 if not is_supported(other):
                     return 0
                 is_uneven |= abs(other.z - column.z) > _MAX_FLAT_RISE_M

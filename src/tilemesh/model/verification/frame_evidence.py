@@ -16,8 +16,9 @@ from tilemesh.model.verification.columns import (
     HORIZON_M,
     MAX_STEP_M,
     MIN_BARRIER_SCORE,
-    MIN_PASS_SCORE,
+    MIN_DROP_SCORE,
     MIN_SWEEPS,
+    PASS_WEIGHT,
     SLICE_COUNT,
     SLICE_M,
     SWEEPS_PER_HIT,
@@ -25,6 +26,7 @@ from tilemesh.model.verification.columns import (
     find_page,
     get_band,
     get_page,
+    is_supported,
 )
 from tilemesh.model.verification.layer import TILE_PIXELS
 from tilemesh.protocol.geometry import Vector
@@ -35,8 +37,9 @@ AGREEMENT_FACTOR: Final = 1.06
 PIXEL_OPERATIONS: Final = 260
 COLUMN_OPERATIONS: Final = 250
 
-_IGNORED, _SURFACE, _GROUND, _PAIRED, _THIN = range(5)
-"""Kinds of return. Two outliers can form a pair, so a paired return only raises a doubt."""
+_IGNORED, _SURFACE, _GROUND, _LONE, _PAIRED, _THIN = range(6)
+"""Kinds of return. A lone or paired one may be an outlier, so it only asks for more sweeps."""
+_MIN_THIN_SUPPORT: Final = 3
 _TOP_M: Final = FIRST_SLICE_M + SLICE_COUNT * SLICE_M
 _GROUND_TOLERANCE_M: Final = 0.2
 _SAME_SURFACE_M: Final = 0.3
@@ -44,12 +47,18 @@ _MIN_CAMERA_HEIGHT_M: Final = 0.4
 _CENTRAL_HALF_WIDTH: Final = 0.3
 """In pixels."""
 _MAX_FLAT_RANGE_M: Final = 0.09
-_PROBE_DEPTH_M: Final = 0.15
-_PASS_DEPTH_M: Final = 0.25
+_STAIR_RUN_M: Final = 0.5
+_STAIR_DROPS_M: Final = (0.07, 0.55)
+_PROBE_DEPTH_M: Final = 0.04
+_PASS_DEPTH_M: Final = 0.15
 _DROP_DEPTH_M: Final = 0.55
-"""A ray that is `_PROBE_DEPTH_M` under a pixel's centre counts if it ends this far under it."""
+"""A ray that crosses a pixel at `_PROBE_DEPTH_M` counts if it ends this far under the surface."""
+_EDGE_DEPTHS_M: Final = (0.22, 0.7)
+"""A wall between these depths under a pixel's surface is the side of a drop within the pixel."""
 _MAX_HIT_PROBABILITY: Final = 0.5
 _MAX_SWEEPS: Final = 3 * MIN_SWEEPS // 2
+_WALL_SLICE_BIT: Final = 1 << int((MAX_STEP_M - FIRST_SLICE_M) / SLICE_M)
+_LONE_SWEEPS: Final = MIN_SWEEPS // 2
 _MAX_FRAME_WEIGHT: Final = 12
 
 _TOTAL_DTYPE: Final = np.dtype(
@@ -60,10 +69,12 @@ _TOTAL_DTYPE: Final = np.dtype(
         ("return_count", np.uint8),
         ("central_count", np.uint8),
         ("surface_count", np.uint8),
+        ("edge_count", np.uint8),
         ("thin_count", np.uint8),
         ("surface_slices", np.uint8),  # Bit sets.
         ("thin_slices", np.uint8),
         ("paired_slices", np.uint8),
+        ("lone_slices", np.uint8),
     ]
 )
 
@@ -75,6 +86,10 @@ class Camera(NamedTuple):
     max_distance_m: float
     """Horizontal. A return from farther away is no evidence."""
     pixel_m: float
+    is_moved: bool
+    """Otherwise its rays repeat those of the last frame, and sweep nothing."""
+    is_climbing: bool
+    """Its height has changed since the last frame, up or down."""
 
 
 @compile_inline_kernel
@@ -140,12 +155,13 @@ def classify_returns(
                 kinds[row, column] = _IGNORED
                 continue
             if kinds[row, column]:
-                kinds[row, column] = _PAIRED if kinds[row, column] == 1 else _THIN
+                kinds[row, column] = _PAIRED if kinds[row, column] < _MIN_THIN_SUPPORT else _THIN
                 continue
             for i in range(row - 1, row + 2):
                 for j in range(column - 1, column + 2):
                     support += value / AGREEMENT_FACTOR < depth[i, j] < value * AGREEMENT_FACTOR
             if support < 3:  # With the return itself.
+                kinds[row, column] = _LONE
                 continue
             kinds[row, column] = _SURFACE
             if value * ray[2] < -_MIN_CAMERA_HEIGHT_M and _faces_up(camera, depth, row, column):
@@ -160,7 +176,7 @@ def classify_returns(
 
 @compile_inline_kernel
 def _start_column(column: Record, z: float) -> None:
-    column.z = z
+    column.z, column.is_wall = z, False
     column.frame_count = column.return_count = column.central_count = 0
     column.relief_score = column.pass_score = column.drop_score = column.barrier_score = 0
     for index in range(SLICE_COUNT):
@@ -190,12 +206,14 @@ def _create_columns(window: Window, x: int, y: int, z: float) -> None:
 def _add_return(
     window: Window, totals: Records, x: int, y: int, z: float, kind: int, is_central: bool
 ) -> None:
-    for band in range(get_band(z - _TOP_M - _SAME_SURFACE_M), get_band(z + _SAME_SURFACE_M) + 1):
+    for band in range(get_band(z - _TOP_M - _SAME_SURFACE_M), get_band(z + _EDGE_DEPTHS_M[1]) + 1):
         page = get_page(window, x, y, band)
         if page < 0:
             continue
         height = z - window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS].z
         total = totals[page, x % TILE_PIXELS, y % TILE_PIXELS]
+        if kind == _SURFACE and -_EDGE_DEPTHS_M[1] < height < -_EDGE_DEPTHS_M[0]:
+            total.edge_count = min(total.edge_count + 1, 255)
         if not -_GROUND_TOLERANCE_M < height < _TOP_M:
             continue
         slice_bit = 1 << int(max(height - FIRST_SLICE_M, 0) / SLICE_M)
@@ -204,6 +222,8 @@ def _add_return(
             total.thin_count |= is_central and height < _TOP_M - SLICE_M
         elif kind == _PAIRED and height > FIRST_SLICE_M:
             total.paired_slices |= slice_bit
+        elif kind == _LONE:
+            total.lone_slices |= slice_bit * (height > FIRST_SLICE_M)
         elif kind <= _GROUND and height > MAX_STEP_M:
             total.surface_slices |= slice_bit
             total.surface_count = min(total.surface_count + 1, 255)
@@ -229,7 +249,7 @@ def _total_returns(camera: Camera, depth: Floats, kinds: Bytes, window: Window) 
         if kind == _IGNORED:
             continue
         x, y, z = _locate_return(camera, depth, row, column)
-        if kind <= _GROUND:
+        if kind <= _LONE:
             is_central = max(abs(x % 1 - 0.5), abs(y % 1 - 0.5)) < _CENTRAL_HALF_WIDTH
             _add_return(window, totals, math.floor(x), math.floor(y), z, kind, is_central)
             continue
@@ -263,19 +283,46 @@ def _update_support(column: Record, total: Record) -> None:
 
 
 @compile_inline_kernel
-def _probe_floor(camera: Camera, depth: Floats, column: Record, dx: float, dy: float) -> None:
-    """Test whether the ray towards a point under the pixel's centre continues past that point."""
-    dz = column.z - camera.position[2]
+def _descends(camera: Camera, window: Window, z: float, dx: float, dy: float) -> bool:
+    """Return whether stairs lead down from a pixel, away from the camera, so that rays skim."""
+    scale, (x, y, _) = 1 + _STAIR_RUN_M / math.sqrt(dx * dx + dy * dy), camera.position
+    i, j = (
+        math.floor((x + scale * dx) / camera.pixel_m),
+        math.floor((y + scale * dy) / camera.pixel_m),
+    )
+    low, high = _STAIR_DROPS_M
+    page = find_page(window, i, j, z - (high + low) / 2, (high - low) / 2)
+    return page >= 0 and is_supported(window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS])
+
+
+@compile_inline_kernel
+def _probe_floor(
+    camera: Camera, depth: Floats, window: Window, column: Record, dx: float, dy: float
+) -> None:
+    """Test whether the rays that enter the pixel's surface end on it, or far under it."""
+    dz = float(column.z) - camera.position[2]
     row, image_column, _ = _project_offset(camera, dx, dy, dz - _PROBE_DEPTH_M)
-    i, j = round(row), round(image_column)
-    if not (dz < 0 and 0 <= i < depth.shape[0] and 0 <= j < depth.shape[1] and depth[i, j] > 0):
+    if not (dz < 0 and 0 <= row <= depth.shape[0] and 0 <= image_column <= depth.shape[1]):
         return
-    height = depth[i, j] * _get_ray(camera, i, j)[2] - dz
-    if height < _GROUND_TOLERANCE_M:  # Otherwise something hides the floor.
-        limit = 2 * MIN_PASS_SCORE
-        is_pass, is_drop = height < -_PASS_DEPTH_M, -np.inf <= height < -_DROP_DEPTH_M
-        column.pass_score = _raise_score(as_int(column.pass_score), is_pass, 3, limit)
-        column.drop_score = _raise_score(as_int(column.drop_score), is_drop, 3, limit)
+    pass_count = drop_count = ray_count = 0
+    for i in range(max(round(row) - 2, 0), min(round(row) + 3, depth.shape[0])):
+        for j in range(
+            max(round(image_column) - 2, 0), min(round(image_column) + 3, depth.shape[1])
+        ):
+            ray = _get_ray(camera, i, j)
+            scale, height = (dz - _PROBE_DEPTH_M) / ray[2], depth[i, j] * ray[2] - dz
+            offset_m = max(abs(scale * ray[0] - dx), abs(scale * ray[1] - dy))
+            if depth[i, j] > 0 and offset_m < camera.pixel_m / 2 and height < _GROUND_TOLERANCE_M:
+                ray_count += 1
+                pass_count += height < -_PASS_DEPTH_M
+                drop_count += height < -_DROP_DEPTH_M
+    if pass_count and _descends(camera, window, float(column.z), dx, dy):
+        return
+    change = PASS_WEIGHT * pass_count - (ray_count - pass_count)
+    column.pass_score = max(min(column.pass_score + change, 8 * PASS_WEIGHT), -2 * PASS_WEIGHT)
+    if ray_count:
+        is_drop = 2 * drop_count >= ray_count
+        column.drop_score = _raise_score(as_int(column.drop_score), is_drop, 3, 2 * MIN_DROP_SCORE)
 
 
 @compile_inline_kernel
@@ -285,8 +332,6 @@ def _measure_sweep(camera: Camera, depth: Floats, dx: float, dy: float, dz: floa
     scale = min(camera.intrinsics[0], camera.intrinsics[1]) / slice_depth
     radius = scale * SLICE_M / 2
     if not (radius <= row <= depth.shape[0] - 1 - radius and 1 <= column <= depth.shape[1] - 2):
-        return 0
-    if abs(dz) < HORIZON_M and scale * BAR_M < 1:
         return 0
     open_count, limit = 0, slice_depth + camera.pixel_m / 4
     for index in range(4):
@@ -302,29 +347,39 @@ def _update_slices(
     camera: Camera, depth: Floats, column: Record, total: Record, offset: Vector, may_sweep: bool
 ) -> bool:
     """Return whether any slice was swept. `offset` is that of the surface from the camera."""
-    hit_slices = total.thin_slices | (total.surface_slices if total.surface_count > 1 else 0)
+    is_hit = total.surface_count > 1  # A single return may be an outlier.
+    column.is_wall |= is_hit and total.surface_slices & _WALL_SLICE_BIT != 0
     is_swept = False
     for index in range(SLICE_COUNT):
-        if hit_slices >> index & 1:
-            column.sweeps[index] = -MIN_SWEEPS // 2
+        if total.thin_slices >> index & 1:
+            column.sweeps[index] = -2 * MIN_SWEEPS
+        elif is_hit and total.surface_slices >> index & 1:
+            column.sweeps[index] = min(column.sweeps[index], -MIN_SWEEPS)
         elif total.paired_slices >> index & 1:
-            column.sweeps[index] = min(column.sweeps[index], MIN_SWEEPS // 4)
+            column.sweeps[index] = max(
+                min(column.sweeps[index], 0) - MIN_SWEEPS // 4,
+                min(column.sweeps[index], -MIN_SWEEPS),
+            )
+        elif total.surface_slices >> index & 1:
+            column.sweeps[index] = min(column.sweeps[index], 0)
+        elif total.lone_slices >> index & 1:
+            column.sweeps[index] = max(
+                column.sweeps[index] - _LONE_SWEEPS, min(column.sweeps[index], 0)
+            )
         elif may_sweep:
             dz = offset[2] + FIRST_SLICE_M + (index + 0.5) * SLICE_M
             sweeps = _measure_sweep(camera, depth, offset[0], offset[1], dz)
-            column.sweeps[index] = min(column.sweeps[index] + sweeps, _MAX_SWEEPS)
+            limit = _MAX_SWEEPS if abs(dz) > HORIZON_M or camera.is_climbing else MIN_SWEEPS // 2
+            column.sweeps[index] += max(min(sweeps, limit - column.sweeps[index]), 0)
             is_swept |= sweeps > 0
     return is_swept
 
 
 @compile_kernel
 def add_returns(
-    camera: Camera, depth: Floats, kinds: Bytes, window: Window, keys: Integers, is_moved: bool
+    camera: Camera, depth: Floats, kinds: Bytes, window: Window, keys: Integers
 ) -> Integers:
-    """Return each page's count of columns in view. `keys` has each page's tile x and y.
-
-    Unless the camera `is_moved`, its rays repeat those of the last frame, and sweep nothing.
-    """
+    """Return each page's count of columns in view. `keys` has each page's tile x and y."""
     totals = _total_returns(camera, depth, kinds, window)
     counts = np.zeros(len(keys), np.int64)
     for page in window.pages.ravel():
@@ -338,9 +393,13 @@ def add_returns(
             _update_support(column, total)
             is_near = distance_m < camera.max_distance_m - camera.pixel_m
             if is_near:
-                _probe_floor(camera, depth, column, dx, dy)
+                _probe_floor(camera, depth, window, column, dx, dy)
+            if total.edge_count > 1 and camera.position[2] > column.z:
+                column.pass_score = max(column.pass_score, PASS_WEIGHT)
             offset = dx, dy, float(column.z) - camera.position[2]
-            is_swept = _update_slices(camera, depth, column, total, offset, is_near and is_moved)
+            is_swept = _update_slices(
+                camera, depth, column, total, offset, is_near and camera.is_moved
+            )
             row, image_column, _ = _project_offset(camera, dx, dy, offset[2] + 1)
             if is_near and 0 <= row < depth.shape[0] and 0 <= image_column < depth.shape[1]:
                 column.attempt_count = min(column.attempt_count + 1 + is_swept, 255)

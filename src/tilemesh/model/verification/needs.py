@@ -7,7 +7,9 @@ import numpy as np
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Integers, Records, as_int
 from tilemesh.model.verification.columns import (
+    HIT_SWEEPS,
     MIN_SWEEPS,
+    PASS_WEIGHT,
     SLICE_COUNT,
     get_least_sweeps,
     is_supported,
@@ -43,12 +45,17 @@ def list_needs(columns: Records, keys: Integers, origin: Vector, pixel_m: float)
             column = columns[page, i, j]
             if np.isnan(column.z) or column.attempt_count >= MAX_ATTEMPT_COUNT:
                 continue
-            if column.pass_score > 2 or get_least_sweeps(column, SLICE_COUNT - 1) < 0:
+            if (
+                column.pass_score > 2 * PASS_WEIGHT
+                or get_least_sweeps(column, SLICE_COUNT - 1) < HIT_SWEEPS
+            ):
                 continue
             deficit = 0 if is_supported(column) else _SUPPORT_DEFICIT
             need.deficits[0] = max(need.deficits[0], deficit)
             for k in range(SLICE_COUNT):
-                missing = MIN_SWEEPS - as_int(column.sweeps[k]) if column.sweeps[k] >= 0 else 0
+                missing = (
+                    MIN_SWEEPS - as_int(column.sweeps[k]) if column.sweeps[k] >= HIT_SWEEPS else 0
+                )
                 need.deficits[k + 1], deficit = (
                     max(need.deficits[k + 1], missing),
                     max(deficit, missing),

@@ -85,6 +85,7 @@ class VerificationStore:
             (fx, fy, cx, cy),
             max_distance_m,
             self.pixel_m,
+            *self._record_pose(frame),
         )
         depth = np.ascontiguousarray(frame.depth)
         kinds = count_thin_support(depth, fx, frame_evidence.AGREEMENT_FACTOR)
@@ -101,8 +102,7 @@ class VerificationStore:
                 self._open_page(now, key)
             window = self.create_window(low, high)
         keys = np.ascontiguousarray(self.pages["key"])
-        is_moved = self._record_pose(frame)
-        counts = frame_evidence.add_returns(camera, depth, kinds, window, keys, is_moved)
+        counts = frame_evidence.add_returns(camera, depth, kinds, window, keys)
         self.pages["seen_at"][counts > 0] = now
         column_count = np.count_nonzero(window.pages >= 0) * TILE_PIXELS**2
         self._charge(
@@ -149,12 +149,6 @@ class VerificationStore:
         while len(self._skipped_pixels) > _MAX_SKIPPED_PAGE_COUNT:
             del self._skipped_pixels[next(iter(self._skipped_pixels))]
 
-    def release_closed_verdicts(self) -> bool:
-        """Drop those of the tile that was closed first; return False if there is none."""
-        has_verdicts = bool(self._closed_verdicts)
-        self.discard_closed_verdicts(next(iter(self._closed_verdicts), 0))
-        return has_verdicts
-
     def discard_closed_verdicts(self, tile: int) -> None:
         self._closed_bytes -= len(self._closed_verdicts.pop(tile, b""))
 
@@ -175,18 +169,19 @@ class VerificationStore:
 
     def _rank_pages(self) -> NDArray[np.float64]:
         """Return when each page was last seen, plus a bonus for the sweeps that it holds."""
-        sweeps = self.columns["sweeps"].clip(0).mean(axis=(1, 2, 3))
-        self._charge(4 * self.columns["sweeps"].size)
+        sweeps = self.columns["sweeps"][..., 0].clip(0).mean(axis=(1, 2))
+        self._charge(4 * self.columns.size)
         return np.asarray(self.pages["seen_at"] + _RETENTION_S * sweeps / MIN_SWEEPS)
 
-    def _record_pose(self, frame: SensorFrame) -> bool:
-        """Return whether the camera has moved or turned by more than its noise."""
+    def _record_pose(self, frame: SensorFrame) -> tuple[bool, bool]:
+        """Return whether the camera has moved or turned by more than its noise, and climbed."""
         position, direction = self._last_pose
+        is_climbing = bool(abs(position[2] - frame.position[2]) > _MIN_MOVE_M)
         is_moved = math.dist(position, frame.position) > _MIN_MOVE_M
         is_moved |= bool(direction @ frame.rotation[:, 2] < _MAX_TURN_COSINE)
         if is_moved:
             self._last_pose = frame.position.copy(), frame.rotation[:, 2].copy()
-        return is_moved
+        return is_moved, is_climbing
 
     def _list_tiles(self, x: int, y: int, band: int) -> list[int]:
         """A column can move slightly out of its band."""
@@ -204,11 +199,12 @@ class VerificationStore:
             if self._rank_pages().min() > now - _MIN_EVICTION_AGE_S:
                 return
             self.release_page()
-        columns = np.zeros((1, TILE_PIXELS, TILE_PIXELS), COLUMN_DTYPE)
-        columns["z"] = np.nan
+        # Resizing in place needs no second copy of all pages.
+        self.columns.resize((len(self.pages) + 1, TILE_PIXELS, TILE_PIXELS), refcheck=False)
+        self.columns["z"][-1] = np.nan
         if (skipped := self._skipped_pixels.pop(tuple(key.tolist()), None)) is not None:
-            columns["attempt_count"].flat[:] = np.unpackbits(skipped) * needs.MAX_ATTEMPT_COUNT
-        self.columns = np.concatenate([self.columns, columns])
+            is_skipped = np.unpackbits(skipped).reshape(TILE_PIXELS, TILE_PIXELS)
+            self.columns["attempt_count"][-1] = is_skipped * needs.MAX_ATTEMPT_COUNT
         self.pages = np.append(self.pages, np.array((key, now, now), _PAGE_DTYPE))
 
     def _close_pages(self, pages: Integers) -> None:
@@ -220,7 +216,10 @@ class VerificationStore:
         for page in np.flatnonzero(is_judged).tolist():
             for tile, verdicts in self._judge_page(page):
                 self.add_closed_verdicts(tile, verdicts)
-        self.columns, self.pages = np.delete(self.columns, pages, 0), np.delete(self.pages, pages)
+        for page in sorted(pages.tolist(), reverse=True):
+            self.columns[page], self.pages[page] = self.columns[-1], self.pages[-1]
+            self.pages = self.pages[:-1].copy()
+            self.columns.resize((len(self.pages), TILE_PIXELS, TILE_PIXELS), refcheck=False)
 
     def _judge_page(self, page: int) -> Iterator[tuple[int, Verdicts]]:
         grid, (key, started_at, seen_at) = self._grid, self.pages[page]

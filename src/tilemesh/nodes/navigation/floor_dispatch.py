@@ -19,7 +19,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
 _MIN_TILE_M2: Final = 1.5
-_MAX_AREA_M2: Final = 30.0
+_MAX_AREA_M2: Final = 36.0
 _MAX_ROUND_COUNT: Final = 2
 """Per tile, since some floor cannot be verified. It gets them again when verified floor is lost."""
 _MIN_LOST_M2: Final = 1.0

@@ -87,7 +87,7 @@ class Scout(MeshNode):
         observer = partial(self._appearance.add_samples, now)
         tiles = self._evidence.add_frame(now, frame, observer, self._is_in_transit())
         self._revalidator.record_seen_tiles(tiles)
-        self._verification.add_frame(now, frame)
+        self._verification.add_frame(now, frame, self._schedule.is_memory_low(now))
         self._enforce_memory_limit(now)
 
     def _is_in_transit(self) -> bool:
@@ -116,7 +116,6 @@ class Scout(MeshNode):
                 or evidence.pack_buffer()
                 or self._appearance.release_withheld_evidence()
                 or self._writer.release_withheld_evidence()
-                or self._verification.store.release_page()
                 or self._verification.release_memory()
                 or appearance.release_memory()
             )

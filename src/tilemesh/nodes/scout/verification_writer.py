@@ -119,9 +119,10 @@ class VerificationWriter(TileWriter[FrozenDelta]):
     def is_drained(self) -> bool:
         return not (self._tiles or self.list_tiles() or self.list_withheld_deltas())
 
-    def add_frame(self, now: float, frame: SensorFrame) -> None:
+    def add_frame(self, now: float, frame: SensorFrame, is_memory_low: bool) -> None:
+        """Short of memory, a scout opens no page that it would have to close at once."""
         localizer, self._sensed_at = self._context.platform.localizer, now
-        if self._check_pose() and localizer:
+        if self._check_pose() and localizer and (len(self.store.pages) or not is_memory_low):
             for tile in self.store.add_frame(now, frame):
                 entry = self._tiles.setdefault(tile, _Tile(now + self._get_interval_s(tile)))
                 entry.uncertainty_m = max(entry.uncertainty_m, localizer.uncertainty_m)
@@ -145,9 +146,14 @@ class VerificationWriter(TileWriter[FrozenDelta]):
                 entry.is_contradicted, entry.check_at = True, now
 
     def release_memory(self) -> bool:
-        """Drop one tile's closed verdicts; return False if there is none."""
+        """Close a page, or else drop a tile's verdicts; return False if nothing is left."""
+        if self.store.release_page():
+            return True
+        has_memory = bool(self._tiles or self._held_gains)
         self._held_gains.clear()
-        return self.store.release_closed_verdicts()
+        if self._tiles:
+            self._finish_tile(next(iter(self._tiles)))
+        return has_memory
 
     def start_writes(self, now: float, has_permit: bool) -> None:
         self._check_pose()

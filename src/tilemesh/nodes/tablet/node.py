@@ -83,6 +83,7 @@ class Tablet(MeshNode):
         self._stalls = StallMonitor(context, self._directory, self._views)
         self._restorer = ViewRestorer(context, self._directory, self._views)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.operator_state = OperatorState(context, now)
         self._tick_s = self._status_s = self._view_s = now
@@ -131,8 +132,9 @@ class Tablet(MeshNode):
         self._store_status(now)
         self._store.sync()
 
-    def set_priority_tiles(self, tiles: Sequence[int]) -> None:
+    def set_priority_tiles(self, tiles: Sequence[int], verifies_floor: bool = False) -> None:
         """Request `tiles` first and at full quality, and a new survey. Callable from any thread."""
+        self._verifies_floor = verifies_floor
         self._requested_priority_tiles = frozenset(tiles)
 
     def approve_recoveries(self, recovery_ids: Sequence[int]) -> None:
@@ -199,7 +201,7 @@ class Tablet(MeshNode):
             self._contacts.set_priority_tiles(priority_tiles)
             for subscription in self._subscriptions.values():
                 subscription.set_priority_tiles(now, priority_tiles)
-            self._regions.mark_region(now, priority_tiles)
+            self._regions.mark_region(now, priority_tiles, self._verifies_floor)
         self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._recent_geometry_bytes *= 1 - _TICK_S / _GEOMETRY_RATE_WINDOW_S
         geometry_rate = self._recent_geometry_bytes / _GEOMETRY_RATE_WINDOW_S

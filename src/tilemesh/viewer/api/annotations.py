@@ -11,9 +11,10 @@ from collections.abc import Callable
 from dataclasses import replace
 from typing import Annotated, Any, Final
 
+import numpy as np
 from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Response
 from fastapi.concurrency import run_in_threadpool
-from pydantic import AfterValidator, Field
+from pydantic import AfterValidator, Field, NonNegativeInt
 
 from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.api.dependencies import (
@@ -23,7 +24,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
-from tilemesh.viewer.floors import list_region_tiles
+from tilemesh.viewer.floors import find_floor_index, list_region_tiles
 from tilemesh.viewer.markers import Marker, MarkerKind
 from tilemesh.viewer.tablet_map import TabletMap
 
@@ -48,6 +49,8 @@ _CONFLICT_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
 _DELETED_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
     410: {"description": "The marker of this `Idempotency-Key` has been deleted"}
 }
+
+_MAX_VERIFICATION_TILE_COUNT: Final = 500
 
 router = APIRouter(tags=["annotations"])
 MarkerId = Annotated[int, Path(ge=1, lt=2**63)]
@@ -85,6 +88,11 @@ class MarkerUpdate(MarkerContent):
     """The revision that this update is based on. Default: overwrite any revision."""
     resolves_conflicts: bool = False
     """The author has seen the `conflicts` of `revision`, and this update replaces them too."""
+
+
+class VerificationRequest(ApiModel):
+    tiles: list[NonNegativeInt] = Field(min_length=1, max_length=_MAX_VERIFICATION_TILE_COUNT)
+    """Such as a route's `unverified_tiles`."""
 
 
 class Region(ApiModel):
@@ -254,6 +262,32 @@ async def set_priority_region(
     if not tiles:
         raise ValueError(f"the region from {minimum} to {maximum} is outside the map")
     stored = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
+    await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
+    await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)
+    return stored
+
+
+@router.put(
+    "/verification-request",
+    responses=_PENDING_RESPONSES | {409: {"description": "No scout can be redirected"}},
+)
+async def request_verification(
+    tablet_map: MapDependency,
+    snapshot: UnverifiedSnapshotDependency,
+    clock: ClockDependency,
+    confirmation: ConfirmationDependency,
+    request: VerificationRequest,
+) -> PriorityRegion:
+    """Send scouts to verify the floor of the tiles. Replaces the priority region."""
+    if clock is None or not tablet_map.layout.is_exploring:
+        raise HTTPException(409, "only a running, exploring swarm can be sent to verify floor")
+    grid, tiles = tablet_map.grid, sorted(set(request.tiles))
+    if tiles[-1] >= grid.tile_count:
+        raise ValueError(f"tile must be from 0 to {grid.tile_count - 1}, got {tiles[-1]}")
+    origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
+    (x0, y0, _), (x1, y1, _) = origins.min(0).tolist(), (origins.max(0) + grid.tile_size_m).tolist()
+    floor = find_floor_index(tablet_map.layout, grid.get_tile_center(tiles[0])[2])
+    stored = PriorityRegion(floor, (x0, y0), (x1, y1), tiles, snapshot.t, verifies_floor=True)
     await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
     await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)
     return stored

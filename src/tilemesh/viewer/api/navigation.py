@@ -20,6 +20,7 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.floor_plan import list_source_tiles
 from tilemesh.viewer.floors import find_floor_index
 from tilemesh.viewer.measurement import MeasurementEnd
+from tilemesh.viewer.route_stretches import Stretch
 from tilemesh.viewer.routing import (
     MAX_WIDTH_M,
     REASON_MESSAGES,
@@ -49,8 +50,10 @@ class Plan(ApiModel):
     pixel_m: float
     spaces: str
     """Values of the layout's legend."""
+    verified: str
+    """1 where a scout has verified the walkable floor, and 0 where it is only mapped or none."""
     headroom_dm: str
-    """Confirmed open height above a walkable surface, rounded down; otherwise 0."""
+    """A lower bound of the open height above a walkable surface, rounded down; otherwise 0."""
     elevation_dm: str
     """Signed height of a walkable surface above `level_m`; otherwise 0."""
     tiles: list[int]
@@ -67,7 +70,7 @@ class RouteAnswer(ApiModel):
     """A person's feet or a drone's centre, from within 3 m of the start to the target."""
     length_m: float
     tightest: Passage | None
-    """The widest body, up to 3 m, that can follow the route, and where a wider one stops."""
+    """A lower bound of the least width, up to 3 m, and where a wider body stops."""
     min_headroom_m: float
     closest_point: Vector | None
     """Without a route: the reachable point that is nearest to the target."""
@@ -78,10 +81,16 @@ class RouteAnswer(ApiModel):
     stale_tile_count: int
     hazards: list[int]
     """The ids of the hazard markers within 1 m of the target, or of every route to it."""
-    ledge: Vector | None
-    """The first point at which a person's centre may be within 0.5 m of a drop or an unseen gap."""
-    railing_gap: Vector | None
-    """The first point at which the body passes between posts, where a thin rail may be unseen."""
+    is_verified: bool
+    """Every point of a person's route is on verified floor."""
+    unverified_stretches: list[Stretch]
+    """Where the floor is only mapped: a small hole or a thin bar may be missing there."""
+    unverified_tiles: list[int]
+    """Their tiles, for `PUT /api/verification-request`."""
+    drop_stretches: list[Stretch]
+    """Where a person's centre may be within 0.5 m of a known drop."""
+    hazard_stretches: list[Stretch]
+    """Where the body is within 1 m of one of `hazards`."""
 
 
 class Measurement(ApiModel):
@@ -121,6 +130,7 @@ def get_plan(
         height=plan.spaces.shape[1],
         pixel_m=plan.pixel_m,
         spaces=_encode_raster(plan.spaces),
+        verified=_encode_raster(plan.is_verified),
         headroom_dm=_encode_raster(np.clip(plan.headroom_m * 10, 0, 255).astype(np.uint8)),
         elevation_dm=_encode_raster(
             np.clip(plan.elevation_m * 10, -127, 127).round().astype(np.int8)

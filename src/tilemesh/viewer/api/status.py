@@ -14,7 +14,7 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
-from tilemesh.viewer.floor_plan import LEGEND, list_source_tiles
+from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, list_source_tiles
 from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.observation import (
     OBSERVATION_TIMEOUT_S,
@@ -23,6 +23,7 @@ from tilemesh.viewer.observation import (
     list_observation_times,
 )
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
+from tilemesh.viewer.verification import CLAIM
 
 router = APIRouter(tags=["status"])
 
@@ -54,6 +55,10 @@ class Layout(ApiModel):
     entrance: Vector
     floors: list[FloorLayout]
     legend: list[LegendEntry]
+    unverified_label: str
+    unverified_color: str
+    """Covers walkable floor that is only mapped."""
+    verification_claim: str
     silence_timeout_s: float
     """A drone that has not been heard for longer is silent."""
     observation_timeout_s: float
@@ -170,6 +175,9 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
             LegendEntry(space=space, name=space.name.lower(), label=label, color=color)
             for space, (label, color) in LEGEND.items()
         ],
+        unverified_label=UNVERIFIED_LEGEND[0],
+        unverified_color=UNVERIFIED_LEGEND[1],
+        verification_claim=CLAIM,
         silence_timeout_s=tablet_map.layout.silence_timeout_s,
         observation_timeout_s=OBSERVATION_TIMEOUT_S,
         is_exploring=tablet_map.layout.is_exploring,

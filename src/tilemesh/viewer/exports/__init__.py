@@ -110,7 +110,7 @@ def write_export(content: ExportContent, path: Path) -> list[Path]:
 def _remove_stale_decks(paths: list[Path]) -> None:
     """An earlier export's map of a deck that has no plan now would be free where it has fallen."""
     for path in paths:
-        for other in path.parent.glob(f"{glob.escape(path.stem)}_deck[1-9].yaml"):
+        for other in path.parent.glob(f"{glob.escape(path.stem)}_deck*.yaml"):
             if other not in paths and _is_deck_description(other):
                 for stale_path in (other.with_suffix(".pgm"), other):
                     stale_path.unlink(missing_ok=True)
@@ -123,7 +123,8 @@ def _is_deck_description(path: Path) -> bool:
         description = yaml.safe_load(path.read_bytes())
     except (OSError, ValueError, yaml.YAMLError):
         return False
-    return isinstance(description, dict) and {"deck", "mission_time_s"} <= description.keys()
+    keys = description.keys() if isinstance(description, dict) else set()
+    return "mission_time_s" in keys and not keys.isdisjoint({"deck_height_m", "deck"})
 
 
 def _log_record_warnings(output_path: Path, snapshot: Snapshot) -> None:

@@ -36,6 +36,7 @@ from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
 from tilemesh.viewer.trust import Freshness
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty, compute_region_uncertainties
+from tilemesh.viewer.verification import CLAIM
 
 _POINTS_PER_METRE: Final = 72 / 0.0254
 _SCALE_STEPS: Final = (1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 6, 7.5, 10)
@@ -87,7 +88,8 @@ def write_pdf(content: ExportContent, path: Path) -> None:
             for size_pt in (PORTRAIT_PT, LANDSCAPE_PT)
         )
         for floor in content.floors_and_decks:
-            title = f"Floor {floor.index}" + f", deck {floor.deck}" * (floor.deck > 0)
+            height_m = floor.level_m - content.map.floors[floor.index].level_m
+            title = f"Floor {floor.index}" + f", deck at +{height_m:.1f} m" * (floor.deck > 0)
             page = Page(size_pt, title, next(footers))
             for line in _describe_sheet(content, floor, scale):
                 page.write_line(line)
@@ -108,6 +110,7 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
         f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m², to ±{uncertainty_m:g} m",
+        f"White, blue and yellow floor: {CLAIM}.",
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]

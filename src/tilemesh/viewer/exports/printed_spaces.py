@@ -9,7 +9,7 @@ from matplotlib.path import Path
 from matplotlib.transforms import Affine2D
 from numpy.typing import NDArray
 
-from tilemesh.viewer.floor_plan import LEGEND, FloorPlan, Space
+from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, FloorPlan, Space
 
 HOLE_ZORDER: Final = 5
 """What is drawn above holes is an outline, or is positioned beside them."""
@@ -21,6 +21,13 @@ _HATCHES: Final = {
 }
 _PAPER_COLORS: Final = {Space.UNKNOWN: "#c4c8ce"}
 """In grey, the screen's unknown space is nearly as dark as a hole."""
+_UNVERIFIED_STYLE: Final[dict[str, Any]] = {
+    "facecolor": (UNVERIFIED_LEGEND[1], 0.55),
+    "edgecolor": "black",
+    "hatch": "|||",
+    "linewidth": 0,
+}
+"""Drawn over the walkable floor, whose own pattern shows through."""
 
 
 def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> None:
@@ -29,6 +36,8 @@ def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> Non
         path = _trace_mask(plan.spaces == space)
         zorder = HOLE_ZORDER if space == Space.HOLE else 1
         axes.add_artist(PathPatch(path, transform=transform, zorder=zorder, **_get_style(space)))
+    path = _trace_mask(plan.is_unverified)
+    axes.add_artist(PathPatch(path, transform=transform, zorder=1, **_UNVERIFIED_STYLE))
     is_hole = np.pad(plan.spaces == Space.HOLE, 1).T
     if is_hole.any():
         y, x = (np.arange(length) - 0.5 for length in is_hole.shape)
@@ -42,6 +51,7 @@ def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> Non
 
 def list_space_handles() -> list[Patch]:
     handles = [Patch(label=label, **_get_style(space)) for space, (label, _) in LEGEND.items()]
+    handles.insert(1, Patch(label=UNVERIFIED_LEGEND[0], **_UNVERIFIED_STYLE))
     for handle in handles:
         handle.set_linewidth(0.8)
     return handles

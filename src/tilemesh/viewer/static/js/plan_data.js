@@ -3,7 +3,12 @@
 import { LEVEL_TOLERANCE_M, findColumn, findFloor, getColumnCount, getTileIndex } from "./grid.js";
 import { state } from "./store.js";
 
-const RASTERS = { spaces: Uint8Array, headroom_dm: Uint8Array, elevation_dm: Int8Array };
+const RASTERS = {
+  spaces: Uint8Array,
+  verified: Uint8Array,
+  headroom_dm: Uint8Array,
+  elevation_dm: Int8Array,
+};
 /** By `Space`: unknown, free, blocked, hole, low and slope. */
 const HAZARD_RANKS = [3, 0, 4, 5, 2, 1];
 const MIN_DECK_HEIGHT_M = 1.1;
@@ -32,7 +37,9 @@ function* listPixelIndices(plan, column) {
 }
 
 function hasGreaterHazard(plan, other, index) {
-  const difference = HAZARD_RANKS[plan.spaces[index]] - HAZARD_RANKS[other.spaces[index]];
+  const difference =
+    HAZARD_RANKS[plan.spaces[index]] - HAZARD_RANKS[other.spaces[index]] ||
+    other.verified[index] - plan.verified[index];
   return difference ? difference > 0 : plan.headroom_dm[index] < other.headroom_dm[index];
 }
 
@@ -68,6 +75,11 @@ export function hideMissedTiles(plan, tiles) {
   }
 }
 
+/** Returns whether the pixel at `index` is walkable floor that is only mapped. */
+export function isUnverified(plan, index) {
+  return plan.headroom_dm[index] > 0 && !plan.verified[index];
+}
+
 /** Returns the legend entry, headroom and surface height at (x, y), which is within the grid. */
 export function readPixel(plan, [x, y]) {
   const { origin, legend } = state.layout;
@@ -75,6 +87,7 @@ export function readPixel(plan, [x, y]) {
   const index = row * plan.width + Math.floor((x - origin[0]) / plan.pixel_m);
   return {
     space: legend.find((entry) => entry.space === plan.spaces[index]),
+    isUnverified: isUnverified(plan, index),
     headroomM: plan.headroom_dm[index] / 10,
     z: getPlanLevel(plan) + plan.elevation_dm[index] / 10,
   };

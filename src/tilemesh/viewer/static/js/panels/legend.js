@@ -32,10 +32,16 @@ function createAreaEntry({ name, label, color }) {
 
 function listAreas() {
   const cutOff = { label: "Cut off", color: CUT_OFF_TINT };
+  const unverified = { label: state.layout.unverified_label, color: state.layout.unverified_color };
   const backdrop = [{ ...getSpace("blocked"), label: "Blocked or hole" }, getSpace("unknown")];
   return {
-    access: [...state.layout.legend, cutOff],
-    headroom: [...HEADROOM_BANDS, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
+    access: [...state.layout.legend.toSpliced(1, 0, unverified), cutOff],
+    headroom: [
+      ...HEADROOM_BANDS,
+      { ...unverified, label: "Darker: not verified" },
+      ...["hole", "blocked", "unknown"].map(getSpace),
+      cutOff,
+    ],
     trust: [...TRUST_STYLES, ...backdrop],
     uncertainty: [...UNCERTAINTY_BANDS, ...backdrop],
     photo: [...["hole", "blocked", "unknown"].map(getSpace), cutOff],
@@ -51,6 +57,7 @@ export function startLegend() {
   const center = [SWATCH_PX / 2, SWATCH_PX / 2];
   const opening = createEntry("Unexplored opening", (context) => drawOpening(context, center));
   const space = createEntry("Unseen space", (context) => drawUnseenSpace(context, center));
+  const claim = createElement("li", { className: "claim" }, state.layout.verification_claim);
   watchState(["view"], () => {
     getElement("legend").replaceChildren(
       ...listAreas().map(createAreaEntry),
@@ -58,6 +65,7 @@ export function startLegend() {
       createEntry("Drone", (context) => drawDrone(context, center, true)),
       createEntry("Relay", (context) => drawRelay(context, center, true)),
       createEntry("Silent drone", (context) => drawDrone(context, center, false)),
+      ...(state.view === "access" ? [claim] : []),
     );
   });
 }

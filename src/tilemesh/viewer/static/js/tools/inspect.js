@@ -101,12 +101,16 @@ function createPointCard({ floor, position }) {
     const button = createButton("Show that level", () => showPoint(state.selection));
     return createCard("", `On the level ${side}`, button);
   }
-  const { space, headroomM } = readPixel(state.plan, position);
+  const { space, headroomM, isUnverified } = readPixel(state.plan, position);
   const definitions = createDefinitionList({
-    Headroom: headroomM ? `${formatClearance(headroomM)} confirmed` : null,
+    Headroom: headroomM ? `At least ${formatClearance(headroomM)}` : null,
     Floor: floor,
     Position: `x ${position[0].toFixed(1)}, y ${position[1].toFixed(1)} m`,
   });
+  if (isUnverified) {
+    const kind = space.name === "free" ? null : createHint(space.label);
+    return createCard("warning", state.layout.unverified_label, kind, definitions);
+  }
   return createCard(SPACE_VARIANTS[space.name] ?? "", space.label, definitions);
 }
 

@@ -20,11 +20,13 @@ const MIN_DIAGONAL_TILES = 0.5;
 
 /** Stores {floor, minimum, maximum}, or clears the region if null. Returns whether it succeeded. */
 async function writeRegion(region) {
-  const options = region
-    ? { method: "PUT", body: { floor: region.floor, corners: [region.minimum, region.maximum] } }
-    : { method: "DELETE" };
+  const body = region?.verifies_floor
+    ? { tiles: region.tiles }
+    : region && { floor: region.floor, corners: [region.minimum, region.maximum] };
+  const path = region?.verifies_floor ? "verification-request" : "priority-region";
+  const options = region ? { method: "PUT", body } : { method: "DELETE" };
   const isWritten = await runAction("The priority area was not changed", () =>
-    sendRequest("priority-region", options),
+    sendRequest(path, options),
   );
   refreshStatus();
   return isWritten;
@@ -59,7 +61,7 @@ function createRegionCard(region) {
     `${region.tiles.filter(predicate).length} of ${region.tiles.length}`;
   return createCard(
     variant,
-    `Priority on floor ${region.floor}`,
+    region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`,
     createHint(visit),
     createDefinitionList({
       "Tiles received": countTiles((tile) => versions[tile] > 0),

@@ -1,6 +1,6 @@
 // A route from the entrance or a chosen start to a tapped point, recomputed as the map changes.
 
-import { describeError, fetchJson } from "../api.js";
+import { describeError, fetchJson, runAction, sendRequest } from "../api.js";
 import {
   createButton,
   createCard,
@@ -13,6 +13,7 @@ import {
 } from "../dom.js";
 import {
   formatClearance,
+  formatClock,
   formatCount,
   formatDuration,
   formatFloors,
@@ -22,7 +23,7 @@ import { TileState, findFloor } from "../grid.js";
 import { getUnobservedAge } from "../observation.js";
 import { formatNumber, listAllVersions } from "../markers.js";
 import { state, updateState, watchState } from "../store.js";
-import { getContentKey, selectFloor } from "../sync.js";
+import { getContentKey, refreshStatus, selectFloor } from "../sync.js";
 import { createTask } from "../tasks.js";
 import { listRolledBackTiles, readMinimumVersions, recordVersions } from "../versions.js";
 
@@ -87,7 +88,45 @@ function measureDistance([x, y], [otherX, otherY]) {
   return Math.hypot(x - otherX, y - otherY);
 }
 
-/** Yields a sentence for each reason to distrust the route, other than an unavoidable hazard. */
+/** Returns the total length of `stretches`, their count and their floors. */
+function describeStretches({ points }, stretches) {
+  const lengthM = stretches.reduce((sum, stretch) => sum + stretch.length_m, 0);
+  const floors = stretches.flatMap(({ first_index: first, last_index: last }) =>
+    points.slice(first, last + 1).map((point) => findFloor(point[2])),
+  );
+  const floorText = formatFloors([...new Set(floors)].sort((a, b) => a - b));
+  return `${formatLength(lengthM)} in ${formatCount(stretches.length, "part")}, on ${floorText}`;
+}
+
+async function requestVerification(tiles) {
+  await runAction("No scout was sent", () =>
+    sendRequest("verification-request", { method: "PUT", body: { tiles } }),
+  );
+  refreshStatus();
+}
+
+/** Returns what the card says about unverified floor, and the button that sends scouts there. */
+function listVerificationItems(route) {
+  if (route.is_verified) return [];
+  if (state.routeTarget.body.traveler === "drone") {
+    return [createHint("A drone's route is not verified: thin bars may be missing from the map.")];
+  }
+  const stretches = describeStretches(route, route.unverified_stretches);
+  const hint = createHint(`Not verified for ${stretches}. A hole or a thin bar may be there.`);
+  if (state.status.has_ended) return [hint];
+  if (!state.layout.is_exploring) return [hint, createHint("Planned flights are not redirected.")];
+  const region = state.status.priority_region;
+  const isRequested =
+    region?.verifies_floor && route.unverified_tiles.every((tile) => region.tiles.includes(tile));
+  const label = isRequested ? "Send scouts again" : "Send scouts to verify";
+  return [
+    createButton(label, () => requestVerification(state.route.unverified_tiles)),
+    hint,
+    isRequested && createHint(`Requested at ${formatClock(region.t)}.`),
+  ];
+}
+
+/** Yields a sentence for each other reason to distrust the route than a hazard on it. */
 function* listWarnings(route, target) {
   for (const { id, kind, floor, position } of listAllVersions()) {
     const distanceM = measureDistance(position, target.position);
@@ -95,10 +134,11 @@ function* listWarnings(route, target) {
       yield `Hazard ${formatHazardNumbers([id])} is ${formatLength(distanceM)} from the target.`;
     }
   }
+  if (route.drop_stretches.length) {
+    yield `Within 0.5 m of a drop for ${describeStretches(route, route.drop_stretches)}.`;
+  }
   if (route.hazardKey !== getHazardKey()) yield "A hazard has changed. Finding the route again…";
   if (state.status.may_lack_markers) yield "Hazard markers may be missing.";
-  if (route.ledge) yield "Passes within 0.5 m of a drop or of unseen ground. Check it on site.";
-  if (route.railing_gap) yield "Passes between posts, where a thin rail may be unseen.";
   const dropM = target.position[2] - route.points.at(-1)[2];
   if (target.body.traveler === "person" && dropM >= MIN_REPORTED_END_DROP_M) {
     yield `Ends ${formatLength(dropM)} below the target.`;
@@ -149,10 +189,11 @@ function createRouteCard(route) {
   const endGapM = measureDistance(route.points.at(-1), state.routeTarget.position);
   const ageS = getUnobservedAge(route.tiles.map((tile) => state.status.tile_observed_s[tile]));
   return createCard(
-    route.hazards.length ? "bad" : warnings.length ? "warning" : "good",
-    `Route: ${formatLength(route.length_m)}`,
+    route.hazards.length ? "bad" : warnings.length || !route.is_verified ? "warning" : "good",
+    `${route.is_verified ? "Verified route" : "Route"}: ${formatLength(route.length_m)}`,
     route.hazards.length &&
       createHint(`No route avoids hazard ${formatHazardNumbers(route.hazards)}.`),
+    ...listVerificationItems(route),
     ...warnings.map(createHint),
     ageS && createHint(`Parts have not been seen for ${formatDuration(ageS)}.`),
     createDefinitionList({
@@ -162,7 +203,7 @@ function createRouteCard(route) {
       "Least headroom": formatClearance(route.min_headroom_m),
     }),
     gapM >= MIN_REPORTED_START_GAP_M &&
-      createHint(`The first ${formatLength(gapM)} from the start are not confirmed.`),
+      createHint(`The first ${formatLength(gapM)} from the start are not verified.`),
     endGapM >= MIN_REPORTED_END_GAP_M &&
       createHint(`Ends ${formatLength(endGapM)} from the target.`),
     isClimbing && createHint("Check slopes on site: they may be rubble or fallen slabs."),

@@ -8,6 +8,7 @@ import { formatLabel, listAllVersions } from "../markers.js";
 import { findDeckSide, findMarkerSide, findPointFloor, isOnPlan } from "../plan_data.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
+import { STRETCH_STYLES, intersectStretches, splitSegments } from "./route_line.js";
 import {
   MARKER_KINDS,
   TEXT_COLOR,
@@ -19,20 +20,6 @@ import {
 } from "./symbols.js";
 
 const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0" };
-
-/** Splits a route into segments that each stay on one plan and share their end points. */
-function splitSegments(points) {
-  const segments = [];
-  for (const position of points) {
-    const [floor, last] = [findPointFloor(position), segments.at(-1)];
-    const deckSide = findDeckSide({ floor, position });
-    last?.points.push(position);
-    if (last?.floor !== floor || last.deckSide !== deckSide) {
-      segments.push({ floor, deckSide, points: [position] });
-    }
-  }
-  return segments;
-}
 
 export class Overlay {
   #context;
@@ -55,7 +42,8 @@ export class Overlay {
     for (const change of state.changes) {
       this.#drawRegion(change, TEXT_COLOR, `Changed ${formatClock(change.t)}`);
     }
-    if (status.priority_region) this.#drawRegion(status.priority_region, COLORS.tool, "Priority");
+    const region = status.priority_region;
+    if (region && !region.verifies_floor) this.#drawRegion(region, COLORS.tool, "Priority");
     if (state.route?.points) this.#drawSegments(splitSegments(state.route.points));
     this.#drawSymbol(drawDot, { position: layout.entrance }, TEXT_COLOR, "Entrance");
     if (state.routeStart) this.#drawPoint(drawDot, state.routeStart, COLORS.route, "Start");
@@ -124,6 +112,7 @@ export class Overlay {
       const [previous, next] = [segments[index - 1], segments[index + 1]];
       if (isSelected(segment)) {
         this.#drawPath(segment.points, COLORS.route, 6);
+        this.#drawStretches(segment, true);
         for (const [other, position, word] of [
           [previous, segment.points[0], "From"],
           [next, segment.points.at(-1), "To"],
@@ -138,20 +127,27 @@ export class Overlay {
         isSelected(next)
       ) {
         this.#drawPath(segment.points, COLORS.route, 3, [4, 6]);
+        this.#drawStretches(segment, false);
       }
     });
+  }
+
+  /** Covers the line wherever it is not safe. On the selected floor, each stretch gets a label. */
+  #drawStretches(segment, isSelected) {
+    for (const [key, { label, color, dash }] of Object.entries(STRETCH_STYLES)) {
+      for (const points of intersectStretches(segment, state.route[key])) {
+        if (isSelected) this.#drawPath(points, "#ffffff", 6);
+        this.#drawPath(points, color, ...(isSelected ? [6, dash] : [3, [4, 6]]));
+        const anchor = { floor: segment.floor, position: points[points.length >> 1] };
+        if (isSelected) this.#drawSymbol(dash.length ? null : drawRing, anchor, color, label);
+      }
+    }
   }
 
   #drawRouteSymbols(route, target) {
     if (route?.tightest) {
       const label = `Tightest: ${formatClearance(route.tightest.width_m)} wide`;
       this.#drawPoint(drawRing, route.tightest, COLORS.tightest, label);
-    }
-    if (route?.railing_gap) {
-      this.#drawPoint(drawRing, { position: route.railing_gap }, COLORS.failure, "Possible rail");
-    }
-    if (route?.ledge) {
-      this.#drawPoint(drawRing, { position: route.ledge }, COLORS.failure, "Beside a drop");
     }
     if (route?.closest_point) {
       this.#drawPoint(
@@ -162,7 +158,10 @@ export class Overlay {
       );
     }
     if (route?.message) this.#drawPoint(drawDot, target, COLORS.failure, "No route");
-    else this.#drawPoint(drawDot, target, COLORS.route, "Target");
+    else if (route?.hazards?.length) {
+      const { color } = STRETCH_STYLES.hazard_stretches;
+      this.#drawPoint(drawDot, target, color, "Target, past a hazard");
+    } else this.#drawPoint(drawDot, target, COLORS.route, "Target");
   }
 
   #drawCamera(camera) {

@@ -7,7 +7,7 @@ import {
   getTileOrigin,
   listColumnTiles,
 } from "../grid.js";
-import { findDeckSide, isDeckPlan, readPixel } from "../plan_data.js";
+import { findDeckSide, isDeckPlan, isUnverified, readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
@@ -38,6 +38,8 @@ const WIDE_CANVAS_PX = 600;
 const TILE_BACKDROP = { blocked: "#1b2028", hole: "#1b2028" };
 /** The alpha of the spaces that are drawn under the photograph, and over it. */
 const PHOTO_ALPHAS = { underPhoto: { blocked: 255, hole: 255 }, photo: { hole: 130 } };
+/** In these, the colour of unverified floor is multiplied by the layout's tint. */
+const UNVERIFIED_VIEWS = ["access", "headroom"];
 const MAX_ZOOM = 24;
 const MIN_LABELLED_TILE_PX = 30;
 
@@ -69,12 +71,15 @@ function renderPlan(plan, view) {
   const bands = HEADROOM_BANDS.map((band) => ({ ...band, color: parseColor(band.color) }));
   const getAlpha = (name) => (PHOTO_ALPHAS[view] ? (PHOTO_ALPHAS[view][name] ?? 0) : 255);
   const alphas = new Map(state.layout.legend.map(({ space, name }) => [space, getAlpha(name)]));
+  const tint = parseColor(state.layout.unverified_color);
   const unknown = getSpace("unknown").space;
   plan.spaces.forEach((space, index) => {
     if (space === unknown) return;
     const band =
       view === "headroom" && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
-    image.data.set(band ? band.color : colors.get(space), 4 * index);
+    const color = band ? band.color : colors.get(space);
+    const isTinted = UNVERIFIED_VIEWS.includes(view) && isUnverified(plan, index);
+    image.data.set(isTinted ? color.map((value, i) => (value * tint[i]) / 255) : color, 4 * index);
     image.data[4 * index + 3] = alphas.get(space);
   });
   const canvas = new OffscreenCanvas(plan.width, plan.height);

@@ -1,0 +1,238 @@
+"""Verdicts on the floor: how scouts derive them from noisy frames, and how tiles merge them."""
+
+import contextlib
+import functools
+import itertools
+
+import numpy as np
+import pytest
+
+from testbed.model.late_reads import create_holed_deck
+from testbed.model.rooms import DIRTY, MODEL, create_box
+from testbed.model.scenes import GRID, apply_frames, create_floor, render_frames
+from tilemesh.model.errors import MalformedDataError
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.sampling.mapped_tile import list_view_patches
+from tilemesh.model.sampling.sample_store import TileSamples
+from tilemesh.model.verification import codec, layer
+from tilemesh.model.verification.layer import Verdict, Verdicts
+from tilemesh.model.verification.store import VerificationStore
+from tilemesh.protocol.messages import Quality
+
+FLOOR_M = 0.15
+DECK = create_holed_deck(FLOOR_M, 6, 6, 0.5)
+"""Its hole is outside the tile."""
+CENTERS_M = (np.arange(16) + 0.5) / 4
+
+
+def fly_around(scene, seed, heights_m=(0.9, 1.3, 1.7), radii_m=(1.5, 3.5), z=FLOOR_M, count=40):
+    """Return the verdicts after level frames from random positions around the tile's centre."""
+    random, store = np.random.default_rng(seed), VerificationStore(GRID)
+    angles, distances_m = random.uniform(0, 2 * np.pi, count), random.uniform(*radii_m, count)
+    heights_m = z + random.choice(heights_m, count)
+    positions = np.c_[2 + distances_m * np.cos(angles), 2 + distances_m * np.sin(angles), heights_m]
+    frames = render_frames(scene, positions, seed, frame_count=4, pitches=(0,), **DIRTY)
+    for index, frame in enumerate(frames):
+        store.add_frame(index / 2, frame)
+        if index % 8 == 7:
+            verdicts = store.get_verdicts(0)
+            yield verdicts.values.max(axis=2) if verdicts else np.zeros((16, 16), np.uint8)
+
+
+def mark_ever_verified(*arguments, **options):
+    return np.any([layer.mark_verified(v) for v in fly_around(*arguments, **options)], axis=0)
+
+
+def mark_overlap(low_m, high_m):
+    return np.logical_and(low_m < CENTERS_M + 0.11, high_m > CENTERS_M - 0.11)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_open_floor_is_verified_as_flat(seed):
+    *_, values = fly_around(DECK, seed)
+    assert (values[1:-1, 1:-1] == Verdict.FLAT).mean() > 0.93
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_floor_under_a_rail_of_20_mm_is_never_verified(seed):
+    x, height_m = np.random.default_rng(seed).uniform((1, 0.2), (3, 1.45))
+    rail = create_box((x, x + 0.02), (-1, 5), (FLOOR_M + height_m, FLOOR_M + height_m + 0.02))
+    is_verified = mark_ever_verified(DECK + rail, seed)
+    assert not is_verified[mark_overlap(x, x + 0.02)].any()
+    assert is_verified.mean() > 0.4
+
+
+def test_rail_is_a_barrier():
+    *_, values = fly_around(DECK + create_box((2.1, 2.12), (-1, 5), (1.0, 1.02)), 0)
+    assert (values[8] == Verdict.BARRIER).mean() > 0.8
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_level_flight_verifies_nothing_under_a_rail_at_its_own_height(seed):
+    rail = create_box((2.1, 2.12), (-1, 5), (FLOOR_M + 1.29, FLOOR_M + 1.31))
+    assert not mark_ever_verified(DECK + rail, seed, heights_m=[1.3], radii_m=(2.5, 3.5))[8].any()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_hole_of_half_a_metre_is_never_verified(seed):
+    x, y = np.random.default_rng(seed).uniform(1, 2.5, 2)
+    is_verified = mark_ever_verified(create_holed_deck(FLOOR_M, x, y, 0.5), seed)
+    assert not is_verified[np.ix_(mark_overlap(x, x + 0.5), mark_overlap(y, y + 0.5))].any()
+    assert is_verified.mean() > 0.5
+
+
+@pytest.mark.parametrize("seed", [0, 1, 2, 3, 4, 9, 14, 31])
+def test_open_grid_is_never_verified(seed):
+    z, pitch_m = np.random.default_rng(seed).uniform((0.6, 0.17), (1.0, 0.25))
+    scene, heights_m = create_holed_deck(z, 0.5, 0.5, 3), (z - 0.04, z)
+    for start in np.arange(0.5 + pitch_m, 3.5, pitch_m):
+        scene += create_box((start, start + 0.04), (0.5, 3.5), heights_m)
+        scene += create_box((0.5, 3.5), (start, start + 0.04), heights_m)
+    assert not mark_ever_verified(scene, seed, z=z)[2:14, 2:14].any()
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_low_beam_is_never_flat(seed):
+    x, width_m, height_m = np.random.default_rng(seed).uniform((1, 0.04, 0.13), (3, 0.3, 0.3))
+    beam = create_box((x, x + width_m), (-1, 5), (FLOOR_M, FLOOR_M + height_m))
+    is_edge = mark_overlap(x, x) | mark_overlap(x + width_m, x + width_m)
+    values = np.array(list(fly_around(DECK + beam, seed)))
+    assert not (values[:, is_edge] == Verdict.FLAT).any()
+    assert (values[-1] == Verdict.FLAT).mean() > 0.4
+
+
+@pytest.mark.parametrize(("height_m", "expected"), [(1.75, Verdict.LOW), (1.3, Verdict.CONFINED)])
+def test_low_ceiling_limits_the_verdict(height_m, expected):
+    *_, values = fly_around([*DECK, create_floor(FLOOR_M + height_m)], 0, heights_m=(0.6, 0.9, 1.1))
+    assert (values[2:14, 2:14] == expected).mean() > 0.8
+    assert not (values == Verdict.FLAT).any()
+
+
+def test_floor_that_is_seen_from_below_or_from_afar_is_not_verified():
+    assert not mark_ever_verified([create_floor(2.0)], 0, z=0).any()
+    assert not mark_ever_verified(DECK, 0, radii_m=(7.7, 8)).any()
+
+
+def test_camera_at_rest_sweeps_nothing():
+    store = VerificationStore(GRID)
+    frames = render_frames(DECK, [(2, 2, 2.3)] * 40, frame_count=1, pitches=(-1.2,), pose_noise_m=0)
+    for index in range(40):
+        store.add_frame(index / 2, frames[0])
+    assert store.columns["frame_count"].max() > 10
+    assert store.get_verdicts(0) is None
+
+
+def create_verdicts(value, first_tick, last_tick=None):
+    values = np.zeros(layer.SHAPE, np.uint8)
+    values[:, :, 0] = value
+    return Verdicts(values, first_tick, last_tick or first_tick)
+
+
+def merge_verdicts(state, *deltas):
+    for verdicts in deltas:
+        base = MODEL.build_view(MODEL.create_state(), Quality.EVIDENCE)
+        state = MODEL.merge_delta(state, base, MODEL.encode_verdicts(verdicts))
+    return state
+
+
+def read_values(state):
+    return layer.unpack_values(MODEL.build_view(state, Quality.GEOMETRY).verification)[..., 0]
+
+
+@pytest.mark.parametrize(
+    ("deltas", "expected"),
+    [
+        ([(Verdict.FLAT, 10), (Verdict.DROP, 11)], Verdict.DROP),
+        ([(Verdict.FLAT, 11), (Verdict.DROP, 10)], Verdict.FLAT),
+        ([(Verdict.FLAT, 10), (Verdict.BARRIER, 10)], Verdict.BARRIER),
+        ([(Verdict.FLAT, 10), (Verdict.UNEVEN, 10)], Verdict.UNEVEN),
+        ([(Verdict.FLAT, 10, 50), (Verdict.BARRIER, 5, 20)], Verdict.BARRIER),
+    ],
+)
+def test_newer_verdict_wins_and_a_tie_takes_the_worse_in_any_order(deltas, expected):
+    for order in itertools.permutations(itertools.starmap(create_verdicts, deltas)):
+        assert (read_values(merge_verdicts(MODEL.create_state(), *order)) == expected).all()
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_random_verdicts_commute_and_survive_coding(seed):
+    random = np.random.default_rng(seed)
+    deltas = [
+        Verdicts(
+            (random.integers(7, size=layer.SHAPE) * (random.random(layer.SHAPE) < share)).astype(
+                "u1"
+            ),
+            *sorted(random.integers(2, 6, 2).tolist()),
+        )
+        for share in (0.01, 0.5, 1)
+    ]
+    (state,) = {merge_verdicts(MODEL.create_state(), *d) for d in itertools.permutations(deltas)}
+    assert TileState.from_bytes(state.to_bytes().rstrip(b"\0")).digest == state.digest
+    earlier = merge_verdicts(MODEL.create_state(), deltas[0])
+    for quality, other in itertools.product(Quality, (None, earlier, state, MODEL.create_state())):
+        view, reference = (
+            MODEL.build_view(state, quality),
+            other and MODEL.build_view(other, quality),
+        )
+        assert MODEL.decode_view(MODEL.encode_view(view, reference), quality, reference) == view
+    blank = MODEL.build_view(MODEL.create_state(), Quality.FULL)
+    assert MODEL.decode_view(MODEL.encode_view(blank, view), Quality.FULL, view) == blank
+
+
+def test_arbitrary_bytes_decode_or_are_malformed():
+    random, data = np.random.default_rng(0), codec.encode_verdicts(create_verdicts(1, 5))
+    for length in range(1, 300):
+        with contextlib.suppress(MalformedDataError):
+            verdicts = codec.decode_verdicts(changed := data[:6] + random.bytes(length // 10 + 1))
+            assert codec.encode_verdicts(verdicts) == changed
+    with pytest.raises(MalformedDataError):
+        codec.decode_verdicts(data + b"\0\1")
+
+
+@functools.cache
+def map_floor():
+    frames = render_frames([create_floor(FLOOR_M)], [(1, 1, 1.5), (3, 3, 1.5)])
+    return apply_frames(MODEL, MODEL.create_state(), frames)
+
+
+def retract_floor(model, state, tick):
+    """Remove the mapped floor with x under 2 m."""
+    base = MODEL.build_view(state, Quality.GEOMETRY)
+    patches = list_view_patches(base.codes.to_dense(), int(base.quality))
+    patches = patches[patches["key"] // 4 % 384 < 192]
+    samples = TileSamples(retracted_patches=patches, retraction_tick=tick)
+    return model.merge_delta(state, base, MODEL.fit_delta(samples, base).payload)
+
+
+def test_retraction_unverifies_its_floor_until_newer_evidence_in_either_order():
+    earlier = create_verdicts(Verdict.FLAT, 20, 90)
+    state = retract_floor(MODEL, merge_verdicts(map_floor(), earlier), 30)
+    assert state == merge_verdicts(retract_floor(MODEL, map_floor(), 30), earlier)
+    assert (read_values(state).T == [0] * 9 + [1] * 7).mean() > 0.98
+    assert not read_values(state)[:8].any()
+    assert read_values(merge_verdicts(state, create_verdicts(Verdict.FLAT, 31))).all()
+
+
+def test_earlier_release_merges_a_retraction_without_verdicts():
+    assert retract_floor(MODEL, map_floor(), 30).verification
+    assert not retract_floor(
+        MODEL.select_release(MODEL.accepted_hashes[1]), map_floor(), 30
+    ).verification
+
+
+def test_restored_view_is_never_verified():
+    kept = merge_verdicts(map_floor(), create_verdicts(Verdict.FLAT, 20))
+    view = MODEL.build_view(merge_verdicts(kept, create_verdicts(Verdict.UNEVEN, 25)), Quality.FULL)
+    state = MODEL.merge_view(kept, kept, view, is_newer=True, observed_s=40)
+    assert not read_values(state).any()
+    assert not read_values(merge_verdicts(state, create_verdicts(Verdict.FLAT, 30))).any()
+    assert read_values(merge_verdicts(state, create_verdicts(Verdict.FLAT, 60))).all()
+
+
+def test_lost_verification_is_worth_more_to_a_reader_than_new_one():
+    verified = merge_verdicts(map_floor(), create_verdicts(Verdict.FLAT, 20))
+    barred = merge_verdicts(verified, create_verdicts(Verdict.BARRIER, 30))
+    mapped, verified, barred = (
+        MODEL.build_view(s, Quality.GEOMETRY) for s in (map_floor(), verified, barred)
+    )
+    assert 0 < 10 * MODEL.measure_gain(verified, mapped) < MODEL.measure_gain(barred, verified)
