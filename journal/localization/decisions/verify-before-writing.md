@@ -75,7 +75,12 @@ Single simulated runs. "Before" is the last release, so other changes of the sam
 | 30 crashed scouts in `field-demo`: first write after p50, p90, max, s | 7.2, 13.2, 20.6 | 5.6, 8.4, 24.8 |
 | 20 crashed scouts on two planned floors of `pollard` | 20, 24, 40 | 15, 41, 64 |
 
-A planned scout cannot fly back, so its tail is longer. All of them wrote again.
+A planned scout cannot fly back, so its tail is longer. All of them wrote again. On new seeds and the final rules, the two rows
+were 6.8, 16.9, 30.1 s and 17, 27, 46 s.
+
+The field trial was repeated once, in real time, with the same MuJoCo driver in the duplex. Both misplaced scouts flew back through
+the building, matched after 113 s, and first wrote at 119 and 121 s. They ended within 0.03 m of their true positions, with radii
+of 0.15 and 0.25 m. The exact scouts were never corrected, and 99.9% of the map lay within 0.15 m of the true surface.
 
 ## What remains
 
