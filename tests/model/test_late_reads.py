@@ -14,6 +14,7 @@ from testbed.model.late_reads import (
     observe_from_circle,
 )
 from testbed.model.rooms import (
+    DIRTY,
     MODEL,
     create_box,
     each_sensor,
@@ -26,6 +27,7 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, FIRST_LEVEL_KEY, PATCH_COUNT
 from tilemesh.model.sampling.recent_frames import MAX_FRAME_COUNT
 from tilemesh.model.sampling.sample_store import SampleStore
+from tilemesh.model.verification import layer
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.protocol.messages import Quality
 
@@ -216,13 +218,6 @@ def test_new_hole_around_a_single_patch_is_opened_after_its_frames_expire():
     assert len(store.take_samples(0).retracted_patches) > 0
 
 
-def test_frames_from_just_above_a_fallen_deck_retract_it():
-    state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
-    for frame in render_frames([create_floor(-9)], [(-2, 2, 1.3)], frame_count=32, pitches=(0,)):
-        store.add_frame(frame, time_s=100)
-    assert measure_area(write_store(store, state), (0.5, 1, 1), (3, 3, 1.3)) == 0
-
-
 def measure_kept_share(mapped_scene, scene, height_m, **sensor):
     """Return the share of the tile's middle that stays after frames from `height_m` over 1.15 m."""
     state, store = write_store(observe(mapped_scene, 10), BLANK), SampleStore(GRID)
@@ -232,13 +227,62 @@ def measure_kept_share(mapped_scene, scene, height_m, **sensor):
     return measure_area(write_store(store, state), *box) / measure_area(state, *box)
 
 
-EDGE_ON_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the camera may be in the plane of the deck"
-)
+def measure_verified_fraction(state):
+    """Return the verified fraction of the floor in the tile's middle."""
+    values = layer.unpack_values(MODEL.build_view(state, Quality.GEOMETRY).verification)
+    return layer.mark_verified(values)[2:12, 4:12].any(axis=2).mean()
+
+
+def view_verified_deck(mapped_scene, scene, z, position, is_read_late=True, seed=0, **sensor):
+    """Return the state of a verified deck at `z` after level frames of `scene` from `position`."""
+    state, store = write_store(observe(mapped_scene, 10), BLANK), SampleStore(GRID)
+    values = np.zeros(layer.SHAPE, np.uint8)
+    values[:, :, int(2 * z - layer.LAYER_BIAS_CELLS)] = layer.Verdict.FLAT
+    payload = MODEL.encode_verdicts(layer.Verdicts(values, 20, 20))
+    state = MODEL.merge_delta(state, MODEL.build_view(state, Quality.GEOMETRY), payload)
+    assert measure_verified_fraction(state) == 1
+    if not is_read_late:
+        store.record_view(0, MODEL.build_view(state, Quality.GEOMETRY))
+    for frame in render_frames(scene, [position], seed, frame_count=32, pitches=(0,), **sensor):
+        store.add_frame(frame, time_s=100)
+    return write_store(store, state)
 
 
 @each_sensor
-@pytest.mark.parametrize("height_m", [pytest.param(0.05, marks=EDGE_ON_BUG), 0.2, 0.3])
+@pytest.mark.parametrize("height_m", [0.05, 0.15, 0.2, 0.3])
+def test_fallen_deck_that_is_seen_edge_on_is_no_longer_verified(sensor, height_m):
+    position = -1.5, 1, 1.15 + height_m
+    state = view_verified_deck(DECK, [create_floor(-9)], 1.15, position, **sensor)
+    assert measure_verified_fraction(state) == 0
+
+
+@pytest.mark.parametrize("has_fallen", [True, False])
+@pytest.mark.parametrize("seed", range(8))
+def test_edge_on_frames_unverify_only_a_fallen_slab(seed, has_fallen):
+    z, y, height_m = np.random.default_rng(seed).uniform((0.6, 1, 0), (1.6, 3, 0.4))
+    slab = create_box((-0.2, 9), (-4, 8), (z - 0.3, z))
+    scene, position = [create_floor(-9)] if has_fallen else slab, (-1.2, y, z + height_m)
+    state = view_verified_deck(slab, scene, z, position, seed % 2 == 0, seed, **DIRTY)
+    assert measure_verified_fraction(state) == (not has_fallen)
+
+
+def test_slab_that_falls_on_verified_floor_unverifies_it():
+    slab = create_box((0.3, 3.2), (0.8, 3.2), (1.15, 1.3))
+    state = view_verified_deck(DECK, DECK + slab, 1.15, (-0.5, 2, 2.4))
+    assert measure_verified_fraction(state) < 0.1
+
+
+def test_edge_on_frames_of_unverified_floor_cause_no_delta():
+    state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
+    for frame in render_frames([create_floor(-9)], [(-1.5, 1, 1.2)], frame_count=32, pitches=(0,)):
+        store.add_frame(frame, time_s=100)
+    _, payload = fit_delta(store, state)
+    assert Section.DOUBTED_CELLS not in split_sections(payload, Section)
+    assert not store.is_contradicted(0)
+
+
+@each_sensor
+@pytest.mark.parametrize("height_m", [0.5, 0.8])
 def test_height_from_which_a_fallen_deck_is_retracted(sensor, height_m):
     assert measure_kept_share(DECK, [create_floor(-9)], height_m, **sensor) < 0.05
 

@@ -9,7 +9,12 @@ import numpy as np
 from tilemesh.model.appearance.blocks import CONFIDENCE_WEIGHTS, Appearance
 from tilemesh.model.appearance.model import AppearanceModel
 from tilemesh.model.codec import retraction_codec, time_codec
-from tilemesh.model.codec.cell_set_codec import decode_cell_set, encode_cell_set
+from tilemesh.model.codec.cell_set_codec import (
+    decode_cell_set,
+    decode_timed_cell_set,
+    encode_cell_set,
+    encode_timed_cell_set,
+)
 from tilemesh.model.codec.sections import (
     CELL_SECTION_BYTES,
     MAX_FRAMING_BYTES,
@@ -33,7 +38,7 @@ from tilemesh.model.field.cell_sets import (
     convert_to_mask,
     create_cell_set,
 )
-from tilemesh.model.field.layout import PATCH_COUNT, SITE_COUNT
+from tilemesh.model.field.layout import FIRST_LEVEL_KEY, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.open_holes import LEVEL_KEYS
@@ -98,6 +103,8 @@ class DecodedDelta(NamedTuple):
     pose_error: PoseError = NO_POSE_ERROR
     hole_keys: Integers = retraction.NO_KEYS
     verdicts: Verdicts | None = None
+    doubted_cells: CellSet = 0
+    doubt_tick: int = 0
 
 
 class SceneModel:
@@ -178,6 +185,9 @@ class SceneModel:
             sections[Section.RETRACTION_TIMES] = time_codec.encode_patch_ticks(
                 keys, samples.retracted_patches, samples.retraction_ticks
             )
+        if samples.doubted_cells:
+            cells = samples.doubted_cells & layer.find_verified_cells(base.verification)
+            sections[Section.DOUBTED_CELLS] = encode_timed_cell_set(cells, samples.latest_tick)
         if any(sections.values()):
             sections[Section.POSE_ERROR] = pose_error.to_bytes()
         payload = join_sections(sections)
@@ -227,12 +237,21 @@ class SceneModel:
         if data := sections.get(Section.OPEN_HOLES):
             self._charge_operations(_RETRACTION_CODING_OPERATIONS)
             hole_keys = retraction_codec.decode_retraction(data, LEVEL_KEYS)
-        verdicts = None
+        verdicts, doubt = None, decode_timed_cell_set(sections.get(Section.DOUBTED_CELLS, b""))
         if data := sections.get(Section.VERIFICATION):
             self._charge_operations(2 * verdict_codec.CODING_OPERATIONS)
             verdicts = verdict_codec.decode_verdicts(data)
         return DecodedDelta(
-            keys, base, codes, appearance, times, thin_cells, pose_error, hole_keys, verdicts
+            keys,
+            base,
+            codes,
+            appearance,
+            times,
+            thin_cells,
+            pose_error,
+            hole_keys,
+            verdicts,
+            *doubt,
         )
 
     def merge_delta(
@@ -279,14 +298,19 @@ class SceneModel:
     def _update_verification(
         self, previous: TileState, state: TileState, delta: DecodedDelta
     ) -> TileState:
-        """Merge the verdicts of `delta`, and unverify the floor that it has removed."""
+        """Merge the verdicts of `delta`, and unverify floor that it removes, moves or doubts."""
         records, times = state.verification, delta.times
         if delta.verdicts:
             self._charge_operations(layer.MERGE_OPERATIONS)
             records = layer.merge_verdicts(records, delta.verdicts)
+        if delta.doubted_cells:
+            self._charge_operations(layer.MERGE_OPERATIONS)
+            records = layer.clear_cells(records, delta.doubted_cells, delta.doubt_tick)
         if times and state.data != previous.data:
             self._charge_operations(8 * (previous.slot_count + state.slot_count))
             is_removed = views.mark_floor_patches(previous) & ~views.mark_floor_patches(state)
+            floor_keys = delta.retracted_keys - FIRST_LEVEL_KEY
+            is_removed.flat[floor_keys[(floor_keys >= 0) & (floor_keys < is_removed.size)]] = True
             if is_removed.any():
                 self._charge_operations(layer.MERGE_OPERATIONS)
                 tick = max(times.retraction_tick, *times.free_ticks, *times.site_ticks, 0)

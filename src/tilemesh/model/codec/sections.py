@@ -38,6 +38,7 @@ class Section(IntEnum):
     CLOSED_HOLES = 6
     POSE_ERROR = 7
     OPEN_HOLES = 8
+    DOUBTED_CELLS = 9
     VERIFICATION = 16
 
 

@@ -15,6 +15,7 @@ from scipy import ndimage
 
 from tilemesh.model.field.cell_sets import (
     CellMask,
+    CellSet,
     convert_to_mask,
     create_cell_set,
 )
@@ -59,10 +60,11 @@ from tilemesh.model.sampling.mapped_tile import (
 )
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.pixels import Pixels
-from tilemesh.model.sampling.ray_votes import MAX_SCORE, RETRACTION_SCORE
+from tilemesh.model.sampling.ray_votes import DOUBT_SCORE, MAX_SCORE, RETRACTION_SCORE
 from tilemesh.model.sampling.recent_frames import RecentFrames
 from tilemesh.model.sampling.tile_cache import MappedTileCache
 from tilemesh.model.sampling.tile_samples import FRAME_WEIGHT_LIMIT, RECORD_OPERATIONS, TileSamples
+from tilemesh.model.verification.layer import find_verified_cells
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
 
@@ -76,7 +78,7 @@ _RETRACTION_FACTOR: Final = 2
 _PHANTOM_FACTOR: Final = 10
 """Added after many misses, in a hole or in a changed tile, so that one patch is worth a write."""
 _MIN_CHANGED_PATCH_COUNT: Final = 9
-"""So many moved patches count as phantoms."""
+"""So many moved patches count as phantoms, and so many doubted ones are reported."""
 _COVERAGE_OPERATIONS: Final = 2 * SITE_COUNT
 _SURFACE_TILE_COUNT: Final = 4
 """About the tiles in which a frame has samples and no free space."""
@@ -97,6 +99,16 @@ class FrameCounts(NamedTuple):
     tiles: Sequence[int]
     """The tiles whose buffers gained surface or free space, or whose map is contradicted."""
     visible_tiles: Sequence[int]
+
+
+def _find_doubted_cells(patches: Records) -> CellSet:
+    """Return the cells of the mapped `patches` with `DOUBT_SCORE`, if those are no mere edge."""
+    keys = patches["key"][patches["drop_score"] == DOUBT_SCORE]
+    return (
+        create_cell_set(keys // PATCH_COUNT % CELL_COUNT)
+        if len(keys) >= _MIN_CHANGED_PATCH_COUNT
+        else 0
+    )
 
 
 class SampleStore:
@@ -224,6 +236,9 @@ class SampleStore:
         patch_count += _RETRACTION_FACTOR * replacement_count
         if replacement_count >= _MIN_CHANGED_PATCH_COUNT:
             patch_count += _PHANTOM_FACTOR * replacement_count
+        patch_count += (
+            _RETRACTION_FACTOR * PATCH_COUNT * _find_doubted_cells(entry.patches).bit_count()
+        )
         if buffer.thin_cells:
             thin_mask = convert_to_mask(buffer.thin_cells)
             cells = create_cell_set(thin_returns.list_thin_patch_cells(entry.patches, thin_mask))
@@ -254,9 +269,8 @@ class SampleStore:
     def is_contradicted(self, tile: int) -> bool:
         """Return whether surface that is mapped in `tile` has been seen through, or has moved."""
         patches = self._cache.get_open_patches(tile)
-        return bool(
-            ((patches["miss_score"] >= RETRACTION_SCORE) | (patches["weight"] >= MOVED_OUT)).any()
-        )
+        is_changed = (patches["miss_score"] >= RETRACTION_SCORE) | (patches["weight"] >= MOVED_OUT)
+        return bool(is_changed.any() or _find_doubted_cells(patches))
 
     def contradicts_view(self, tile: int, view: TileView) -> bool:
         """Return whether the evidence on `tile` could remove surface, given its outdated `view`.
@@ -289,6 +303,10 @@ class SampleStore:
         entry.retraction_tick = max(entry.retraction_tick, tick)
         buffer, flags = self._open_buffer(tile), entry.cell_flags
         self._crossings.contradict_patches(tile, patches, entry.patches, buffer.patches)
+        if (is_doubted := patches["drop_score"] == DOUBT_SCORE).any():
+            is_verified = convert_to_mask(find_verified_cells(view.verification))
+            is_doubted &= ~is_verified[patches["key"] // PATCH_COUNT % CELL_COUNT]
+            patches["drop_score"][is_doubted] = 0  # Unverified floor has nothing to lose.
         mapped_tile.inherit_residuals(patches, entry.patches)
         is_counted = np.isin(buffer.patches["key"], patches["key"][patches["weight"] > 0])
         self._add_residuals(patches, buffer.patches[~is_counted], MAX_WEIGHT, thin_mask)
@@ -314,7 +332,7 @@ class SampleStore:
             self._replace_patches(buffer, kept.patches, -dropped_count)
         if not (is_contradicted.any() or (buffer.patches["drop_score"] >= RETRACTION_SCORE).any()):
             self._crossings.take_entry(tile)
-            if buffer.is_empty:
+            if buffer.is_empty and not _find_doubted_cells(patches):
                 self._close_buffer(tile)
         return dropped_count
 
@@ -341,6 +359,7 @@ class SampleStore:
         samples.retraction_tick = int(ticks.max(initial=entry.retraction_tick))
         is_missed = is_contradicted[is_retracted]
         samples.free_cells[cells[is_missed]] = (is_free * ticks)[is_missed]
+        samples.doubted_cells, samples.latest_tick = _find_doubted_cells(entry.patches), self._tick
         entry.thin_cells |= samples.thin_cells
         added_patches = samples.patches[(classes <= coverage.SUPPORTED) | (indices >= 0)]
         patches = mapped_tile.append_patches(entry.patches[~is_retracted], added_patches)
@@ -351,7 +370,7 @@ class SampleStore:
 
     def restore_samples(self, tile: int, samples: TileSamples) -> None:
         """Undo `take_samples`, coalescing `samples` with what was buffered since."""
-        if samples.is_empty:
+        if samples.is_empty and not _find_doubted_cells(self._cache.get_open_patches(tile)):
             return
         self._crossings.restore_entry(tile, samples.crossings)
         entry = self._cache.open_tile(tile)
@@ -488,6 +507,7 @@ class SampleStore:
             )
             if max_score >= RETRACTION_SCORE:
                 entry.retraction_tick = self._tick
+            if max_score >= RETRACTION_SCORE or (max_score and _find_doubted_cells(entry.patches)):
                 self._open_buffer(tile)
                 changed_tiles[tile] = None
 

@@ -58,6 +58,9 @@ class TileSamples:
     """Unmapped floor beside a drop, which the scout would retract if it were mapped."""
     replacement_keys: Records = field(default_factory=lambda: NO_PATCHES["key"])
     """Those of `patches` that take the place of retracted ones, and must go into the delta."""
+    doubted_cells: CellSet = 0
+    """Their floor may have fallen by `latest_tick`; see `ray_votes.DOUBT_SCORE`."""
+    latest_tick: int = UNTIMED
 
     @property
     def nbytes(self) -> int:
