@@ -177,3 +177,10 @@ def test_restored_view_keeps_its_slab_against_a_backlog(quality):
     view = MODEL.build_view(lost_state, quality)
     state = MODEL.merge_view(ancestor, ancestor, view, is_newer=True, observed_s=200)
     assert measure_slab_area(write_store(observe(floor, 70, 2), state), 0.6, 0.78) > 0.9
+
+
+@pytest.mark.parametrize("z", [0.55, 0.65, 0.75, 0.85])
+def test_slab_is_a_gain_for_the_reader_of_a_full_view(z):
+    scene, state = map_plane(z, z + 1.4)
+    merged = write_store(observe(scene + create_slab(z, z + 0.1), 100, z + 1.4), state)
+    assert MODEL.measure_gain(*(MODEL.build_view(s, Quality.FULL) for s in (merged, state))) > 2

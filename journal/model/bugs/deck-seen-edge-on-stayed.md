@@ -19,5 +19,14 @@ The camera must be in front of the sheet, at least 0.1 m from its mapped plane.
 **What stays.** From 0.1 m, the distance is within the errors of the map and the pose, and the deck stays. The rule also does nothing
 for a slope, or where standing floor of the same tile lies along the ray.
 
-**Tests.** `test_frames_from_just_above_a_fallen_deck_retract_it`, `test_height_from_which_a_fallen_deck_is_retracted`, with an
-expected failure, and `test_flat_frames_keep_a_standing_sheet` in `tests/model/test_late_reads.py`.
+**Replaced.** That rule could not be finished: from 0.05 m above a deck, a fallen deck and a standing thin sheet give the same frames, and the camera's
+height over the mapped deck is itself uncertain by that much. Once floor could be verified, "undecided" became an answer. An edge-on frame that sees
+through a floor patch now raises its `drop_score` to `DOUBT_SCORE` in three steps, and a hit resets it. Nine such patches make the scout read the tile.
+If the view has verified floor there, section 9 of the delta clears it as of the scout's latest frame; otherwise the scores are reset and nothing is
+sent. The sheet rule and its four constants are gone. In exchange, a deck that is seen through only from 0.15 to 0.4 m stays drawn, unverified, where it
+used to be retracted.
+
+At first 0.05 m still failed: the view had rounded the deck to above the camera, which then counted as behind it and cast no vote.
+
+**Tests.** `test_fallen_deck_that_is_seen_edge_on_is_no_longer_verified`, `test_edge_on_frames_unverify_only_a_fallen_slab` and
+`test_flat_frames_keep_a_standing_sheet`, in `tests/model/test_late_reads.py`.

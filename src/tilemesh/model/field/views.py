@@ -47,7 +47,9 @@ from tilemesh.protocol.messages import Quality
 
 _OCCUPYING_OFFSET: Final = CELL_UNITS // 2 + 28
 _CORRECTION_DISTANCE: Final = 64
-"""A patch that moved by more than this counts as corrected surface."""
+_FULL_CORRECTION_DISTANCE: Final = 47
+"""A patch that moved by more than this counts as corrected; the second is between full views."""
+_FULL_KIND: Final = int(Quality.FULL)
 _UPGRADE_SHARE: Final = 0.05
 """What the same patch at a higher quality is worth, relative to a new patch."""
 _RETRACTION_FACTOR: Final = 16
@@ -200,12 +202,13 @@ def _measure_displacement(
 
 @compile_kernel
 def _count_gained_patches(codes: Codes, kind: int, held: Codes, held_kind: int) -> float:
-    count = 0.0
+    count, is_full = 0.0, min(kind, held_kind) == _FULL_KIND
+    min_distance = _FULL_CORRECTION_DISTANCE if is_full else _CORRECTION_DISTANCE
     for site in range(SITE_COUNT):
         for patch in range(PATCH_COUNT if codes[site, MASK] | held[site, MASK] else 0):
             if codes[site, MASK] >> patch & 1:
                 displacement = _measure_displacement(codes, kind, held, held_kind, site, patch)
-                if displacement > _CORRECTION_DISTANCE or (held_kind == 0 and kind > 0):
+                if displacement > min_distance or (held_kind == 0 and kind > 0):
                     count += 1
                 elif kind > held_kind:
                     count += _UPGRADE_SHARE
