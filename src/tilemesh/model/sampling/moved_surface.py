@@ -236,20 +236,20 @@ def set_distances(patches: Records, buffered: Records, replaced_indices: Integer
         sample["distance"] = clamp(sample["distance"] + sign * shortfall, as_int(MAX_DISTANCE))
 
 
-def create_replacements(patches: Records, buffered: Records) -> Records:
+def create_replacements(patches: Records, buffered: Records, indices: Integers) -> Records:
     """Return samples for the moved `patches` that have none in `buffered`, as out of sight.
 
-    They take their colour and their time from the oldest replacement that is buffered.
+    They take their colour and time from the oldest replacement in `indices`, which are those of
+    `match_replacements`.
     """
-    indices = match_replacements(patches, buffered)
     is_missing = (patches["weight"] >= MOVED_OUT) & (np.abs(patches["residual"]) < _MAX_RESIDUAL)
     is_missing &= np.maximum(patches["miss_score"], patches["drop_score"]) <= 0
     is_missing[indices[indices >= 0]] = False
     missing = patches[is_missing & ~np.isin(patches["key"], buffered["key"])]
-    samples = np.sort(buffered[indices >= 0], order="tick")[:1].repeat(len(missing))
-    if len(samples):
-        signs = 1 - 2 * (missing["key"] // (PATCH_COUNT * CELL_COUNT) % 2).astype(np.int16)
-        samples["key"], samples["sample_count"] = missing["key"], 0
-        samples["distance"] = missing["distance"] + signs * missing["residual"]
-        samples["weight"] = missing["weight"] % MOVED_OUT
+    replacements = buffered[indices >= 0]
+    samples: Records = replacements[[replacements["tick"].argmin()]].repeat(len(missing))
+    signs = 1 - 2 * (missing["key"] // (PATCH_COUNT * CELL_COUNT) % 2).astype(np.int16)
+    samples["key"], samples["sample_count"] = missing["key"], 0
+    samples["distance"] = missing["distance"] + signs * missing["residual"]
+    samples["weight"] = missing["weight"] % MOVED_OUT
     return samples

@@ -339,8 +339,9 @@ class SampleStore:
     def take_samples(self, tile: int) -> TileSamples:
         """Remove and return the evidence on `tile`, which from now on counts as merged."""
         samples, entry = self._close_buffer(tile), self._cache.open_tile(tile)
-        added = moved_surface.create_replacements(entry.patches, samples.patches)
-        samples.patches = np.concatenate([samples.patches, added])
+        if ((indices := self._match_replacements(entry, samples)) >= 0).any():
+            added = moved_surface.create_replacements(entry.patches, samples.patches, indices)
+            samples.patches = np.concatenate([samples.patches, added])
         mapped, is_contradicted = self._build_coverage(entry)
         classes = self._classify_patches(samples.patches, mapped)
         indices = self._match_replacements(entry, samples)
