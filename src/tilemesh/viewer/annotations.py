@@ -74,6 +74,7 @@ class AnnotationStore:
         self._generator = random.Random()
         self._writer = Writer(self._generator)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
+        self._cached_entries: tuple[object, list[MarkerEntry]] = None, []
 
     def read_markers(self) -> list[Marker]:
         return self.read_marker_list().markers
@@ -184,7 +185,13 @@ class AnnotationStore:
         return content.settings.saved_ids
 
     def _list_entries(self, content: Content) -> list[MarkerEntry]:
-        return markers.list_entries(content.registers, self._get_saved_ids(content))
+        """Cached, since the page and the node read the file several times a second."""
+        ids = frozenset(content.registers.writes), frozenset(self._get_saved_ids(content))
+        cached_ids, entries = self._cached_entries
+        if ids != cached_ids:
+            entries = markers.list_entries(content.registers, ids[1])
+            self._cached_entries = ids, entries
+        return entries
 
     def _find_entry(self, content: Content, marker_id: int) -> MarkerEntry | None:
         return next((e for e in self._list_entries(content) if marker_id in e.ids), None)
