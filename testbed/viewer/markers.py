@@ -66,8 +66,8 @@ class MarkerSwarm(Swarm):
 
 
 @contextmanager
-def serve_tablet(swarm):
-    endpoint, tablet = create_endpoint(), swarm.get_node(TABLET_ID)
+def serve_tablet(swarm, endpoint=None):
+    endpoint, tablet = endpoint or create_endpoint(), swarm.get_node(TABLET_ID)
     stop_viewer = create_viewer_hook(endpoint)(tablet, swarm.path.parent, lambda: swarm.now)
     try:
         swarm.run_for(1)

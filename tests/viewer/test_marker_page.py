@@ -3,12 +3,14 @@
 import copy
 import re
 import time
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import wait_until
+from testbed.viewer.markers import MarkerSwarm, serve_tablet
 from tilemesh.replication.registers.client import ClientState
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.endpoint import create_endpoint
@@ -496,3 +498,25 @@ def test_concurrent_versions_are_shown_with_their_authors_and_resolved(node, tmp
     (resolved,) = node.store.read_markers()
     assert (resolved.text, resolved.position[0]) == ("two adults and a child", 12)
     assert not resolved.conflicts
+
+
+def test_priority_region_is_pending_until_it_is_saved_and_returns_after_a_wipe(open_page, tmp_path):
+    def run_until(expression):
+        wait_until(lambda: swarm.run_for(0.5) or tablet.read_state(f"Boolean({expression})"))
+
+    endpoint = create_endpoint()
+    with closing(MarkerSwarm(tmp_path / "run")) as swarm:
+        swarm.run_for(20)
+        with serve_tablet(swarm, endpoint):
+            tablet = open_page(endpoint.url)
+            tablet.press_button("Priority")
+            for position in ((1, 1, 0), (7, 3, 0)):
+                tablet.tap_position(position)
+            expect(card := tablet.page.locator("#tool-panel .card")).to_contain_text("Pending")
+            run_until("state.status.is_priority_region_saved")
+            expect(card).not_to_contain_text("Pending")
+        swarm.replace_tablet_disk()
+        with serve_tablet(swarm, endpoint):
+            tablet.load_page()
+            run_until("state.status.priority_region?.tiles.length === 2")
+            expect(card).to_contain_text("Priority on floor 0")

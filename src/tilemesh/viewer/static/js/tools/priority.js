@@ -57,12 +57,14 @@ function describeVisit(region) {
 function createRegionCard(region) {
   const [variant, visit] = describeVisit(region);
   const { tile_versions: versions, tile_qualities: qualities } = state.status;
+  const isPending = !state.status.is_priority_region_saved;
   const countTiles = (predicate) =>
     `${region.tiles.filter(predicate).length} of ${region.tiles.length}`;
   return createCard(
     variant,
     region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`,
     createHint(visit),
+    isPending && createHint("Pending: the drones have no copy of this request yet."),
     createDefinitionList({
       "Tiles received": countTiles((tile) => versions[tile] > 0),
       "At finest detail": countTiles((tile) => qualities[tile] === FULL_QUALITY),
