@@ -14,6 +14,7 @@ from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import RestoredDelta, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.replication.raft.epochs import TERMS_PER_EPOCH
 from tilemesh.replication.storage import archives, store
 
 
@@ -147,14 +148,19 @@ class RecoverySearch(FaultSearch):
         return self._run_command(0, self._list_live_ids())
 
     def _list_held_ids(self):
-        databases = (self.cluster.replicas[n].disk.database for n in self._list_live_ids())
-        return {
-            delta.submit.delta_id
-            for database in databases
-            for key in store.LOG.list_owners(database)
-            for delta in store.read_log(database, key)
-            if delta.submit.payload  # A withdrawal is no copy.
-        }
+        """A withdrawal is no copy, and voids those in logs that end before its epoch."""
+        databases = [self.cluster.replicas[n].disk.database for n in self._list_live_ids()]
+        copies, withdrawal_epochs = set(), Counter()
+        for database, key in ((d, key) for d in databases for key in store.LOG.list_owners(d)):
+            entries = [entry for _, entry in store.read_entries(database, key)]
+            for entry in (entry for entry in entries if entry.command):
+                delta_id = entry.command.delta_id
+                if entry.command.payload:
+                    copies.add((delta_id, entries[-1].term // TERMS_PER_EPOCH))
+                else:
+                    epoch = entry.term // TERMS_PER_EPOCH
+                    withdrawal_epochs[delta_id] = max(epoch, withdrawal_epochs[delta_id])
+        return {delta_id for delta_id, epoch in copies if epoch >= withdrawal_epochs[delta_id]}
 
     def _has_lost_every_proof(self):
         """`_check_progress` recovers such a shard."""

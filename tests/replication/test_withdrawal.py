@@ -9,6 +9,7 @@ from tilemesh.protocol.messages import Status
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.raft.epochs import TERMS_PER_EPOCH
 from tilemesh.replication.raft.messages import Entry
+from tilemesh.replication.sharding.diagnosis import list_restorable_ids
 from tilemesh.replication.wire import RestoreReply
 
 
@@ -32,6 +33,16 @@ def test_withdrawn_delta_is_refused_and_never_restored(restarts_replicas):
     assert heal_partition(cluster.start_all()) == 0
     for request in (submit, withdrawal):
         assert client.send_request(cluster.find_leader(), request)[-1].status == Status.STALE_BASE
+
+
+def test_copy_that_precedes_a_withdrawal_does_not_count_as_restorable():
+    cluster, client, _, survivor = recover_during_partition()
+    submit = create_submit(client.node_id, 0)
+    databases = [replica.disk.database for replica in cluster.replicas.values()]
+    withdrawal = create_withdrawal(submit, client.send_request(survivor, submit)[-1])
+    assert list_restorable_ids(databases, 0) == {submit.delta_id}
+    client.send_request(survivor, withdrawal)
+    assert list_restorable_ids(databases, 0) == set()
 
 
 def test_withdrawal_gets_an_outcome_although_the_replicas_of_its_epoch_are_gone():

@@ -39,3 +39,10 @@ does not have, so exactly the damaged survivors could not be recovered. The nonc
 
 The operator must start the survivor first. Without the skipped epochs, a survivor that is rolled back to before its own recovery, and
 then recovered again with no informed node in reach, can begin the same epoch twice. The tablet's path always had that limit.
+
+## What the count of lost deltas missed
+
+The recovery search found an acknowledged delta that an archive held and that was never restored. It was applied in epoch 5, withdrawn in
+epoch 8, and restored and acknowledged in epoch 14, whose members were then all destroyed. The next epoch continued the log of epoch 8.
+The archive cannot know whether the scout got that refusal and has submitted the samples again, so it must not restore. The loss stays, and
+the command, which took any copy for a remaining one, now counts it.

@@ -68,3 +68,6 @@ The duplex, simulated, seed 1, with two scouts:
 |---|---|---|---|---|
 | 3 | 18 | 10 | 17 | 9 |
 | 4 | 36 | 11 | 36 | 29 |
+
+A twelve-floor tower under field conditions, one seed: usable at 225 s before and 195 s after, with 25.5 and 21.2 MB until 30 s later. Near-identical
+codes differ by as much on one seed, so that shows only that there is no large cost.

@@ -2,7 +2,7 @@
 
 import sqlite3
 from collections import defaultdict
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import TYPE_CHECKING, Annotated, Any
 
 import typer
@@ -214,19 +214,13 @@ def _describe_loss(
     disk_names: dict[int, str],
     acknowledgements: list[dict[str, Any]],
 ) -> str:
+    from tilemesh.replication.sharding.diagnosis import list_restorable_ids
     from tilemesh.replication.sharding.placement import plan_shards
-    from tilemesh.replication.storage.archives import list_archives
-    from tilemesh.replication.storage.store import read_entries
 
-    missing = {record["delta"]: record["tile"] for record in acknowledgements}
-    with directory.open_databases(disk_names) as databases:
-        for database in (databases[n] for n in databases.keys() - {TABLET_ID}):
-            with suppress(sqlite3.Error, UnicodeDecodeError):
-                for key in (shard, *list_archives(database, shard)):
-                    with suppress(sqlite3.Error):
-                        for _, entry in read_entries(database, key):
-                            if entry.command and entry.command.payload:  # A withdrawal is no copy.
-                                missing.pop(str(entry.command.delta_id), None)
+    replica_names = {n: name for n, name in disk_names.items() if n in plan.replica_ids}
+    with directory.open_databases(replica_names) as databases:
+        held_ids = set(map(str, list_restorable_ids(databases.values(), shard)))
+    missing = {r["delta"]: r["tile"] for r in acknowledgements if r["delta"] not in held_ids}
     scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))
     remote_count = sum(directory.is_remote(name) for name in scouts)
     return (

@@ -1,15 +1,18 @@
 """Tells from the replicas' disks whether a shard can heal, and which survivor could recover it."""
 
 import sqlite3
-from collections.abc import Collection, Mapping, Set
+from collections import Counter
+from collections.abc import Collection, Iterable, Iterator, Mapping, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from typing import NamedTuple
 
+from tilemesh.protocol.messages import DeltaId, Submit
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import quorum
-from tilemesh.replication.raft.messages import Configuration, Incarnation
+from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.raft.messages import Configuration, Entry, Incarnation
 from tilemesh.replication.raft.voter_selection import has_several_hosts
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import archives, store
@@ -163,6 +166,32 @@ def _has_complete_log(
 def has_free_epoch(plan: MissionPlan, known_epoch: int) -> bool:
     """Return whether every replica can begin an epoch after `known_epoch`."""
     return known_epoch + len(plan.replica_ids) < EPOCH_COUNT
+
+
+def list_restorable_ids(databases: Iterable[sqlite3.Connection], shard: int) -> set[DeltaId]:
+    """Return the deltas that a log or an archive holds before its first corrupt entry.
+
+    A log does not restore a delta that was withdrawn after its last epoch.
+    """
+    copy_epochs, withdrawal_epochs = Counter[DeltaId](), Counter[DeltaId]()
+    for entries in _read_logs(databases, shard):
+        for term, submit in ((entry.term, entry.command) for entry in entries if entry.command):
+            epochs = copy_epochs if submit.payload else withdrawal_epochs
+            epoch = get_term_epoch(entries[-1].term if submit.payload else term)
+            epochs[submit.delta_id] = max(epoch, epochs[submit.delta_id])
+    return {delta for delta, epoch in copy_epochs.items() if epoch >= withdrawal_epochs[delta]}
+
+
+def _read_logs(
+    databases: Iterable[sqlite3.Connection], shard: int
+) -> Iterator[list[Entry[Submit]]]:
+    for database in databases:
+        with suppress(sqlite3.Error, UnicodeDecodeError):
+            for key in (shard, *archives.list_archives(database, shard)):
+                entries: list[Entry[Submit]] = []
+                with suppress(sqlite3.Error, UnicodeDecodeError):
+                    entries.extend(entry for _, entry in store.read_entries(database, key))
+                yield entries
 
 
 def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
