@@ -69,3 +69,19 @@ def test_full_members_are_replaced_before_a_write_fails(tmp_path, full_count):
     assert writer.acknowledged_s[-1] > cluster.now - 5
     assert min(cluster.get_configuration().in_sync) > full_count
     assert (len(cluster.get_configuration().in_sync), cluster.sum_counter("disk_errors")) == (3, 0)
+
+
+@pytest.mark.parametrize("replica_count", [3, 4])
+def test_member_that_regains_flash_in_an_idle_shard_gets_the_log_again(tmp_path, replica_count):
+    cluster, writer = start_on_small_flash(tmp_path, replica_count, [2**26, 2**26, 400_000])
+    if replica_count == 4:
+        cluster.crash_replica(4)
+    cluster.run_until(lambda: cluster.get_status(3)["is_flash_low"], 300)
+    cluster.run_for(20)
+    writer.is_stopped = True
+    cluster.run_for(100)
+    assert 3 not in cluster.get_configuration().in_sync
+    disk = cluster.replicas[3].disk
+    disk.flash_bytes = 2**26
+    disk._limit_size(disk.database)
+    cluster.run_until(cluster.is_healthy, 200)

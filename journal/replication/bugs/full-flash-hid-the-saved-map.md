@@ -14,6 +14,8 @@ leader names it, and that needs a term, a configuration and an empty entry on th
 **Fix.** A replica's flash is low once less than a sixteenth, and less than 1 MiB, is left. Such a member is replaced if two others have room. Otherwise it stays in
 sync, and the leader answers `BUSY`, so scouts keep their samples. A leader with low flash hands over to a member with room.
 A reserve of an eighth was too much: a replica with three quarters of its flash in use left its shard, which existing tests forbid.
+The fault search (compound seed 9460011) then showed that a leader remembered a report of low flash for ever, so a shard stayed on two copies. Reports now expire
+after 60 s, and the leader polls such a follower. Having the follower report each change once did not fix that seed: the leader still held the earlier report.
 
 **Measured.** The stress test's tablet gets all 18 tiles on seeds 8501 to 8503, with a clean audit. With three small disks and a writer, no write fails,
 also through restarts of each replica and of all.

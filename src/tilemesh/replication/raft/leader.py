@@ -304,6 +304,8 @@ class Leader:
                     progress.probe_round = progress.probe_round or self._round
             elif peers.is_missing(now, follower, is_witness=not is_member):
                 self._send_append(now, [follower], ())
+            elif progress.is_disk_impaired and now - progress.sent_s > poll_interval_s:
+                self._send_append(now, [follower], ())  # Only a reply shows its recovery.
             elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
                 self._send_heartbeat(now, follower)
         self._notify_witness(now)

@@ -88,6 +88,10 @@ class FollowerProgress:
         )
 
     @property
+    def is_disk_impaired(self) -> bool:
+        return not self.can_store or self.free_bytes == 0
+
+    @property
     def timer_start_s(self) -> float:
         """When the retransmission timeout began."""
         if self.in_flight and self.probe_round is None:

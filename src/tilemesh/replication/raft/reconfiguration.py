@@ -34,6 +34,8 @@ _LONG_COPY_TIMEOUT_S: Final = 12.0
 _THIRD_COPY_TIMEOUT_S: Final = 40.0
 _FLASH_BYTES_PER_LOG_BYTE: Final = 6
 """With outcomes, tile states and indexes, a long log takes three times its size. It also grows."""
+_FREE_BYTES_LIFETIME_S: Final = 60.0
+"""A former follower that lacked room is then asked again, since it may have gained some."""
 _MIN_LAG_TIMEOUT_S: Final = 0.25
 _LAG_CHECK_INTERVAL_S: Final = 0.1
 _DEFERRAL_S: Final = 1.0
@@ -63,6 +65,7 @@ class Reconfigurer:
         self._repaired_s = -math.inf
         self._stuck_s: dict[int, float] = {}
         self._free_bytes: dict[int, int | None] = {}
+        self._free_bytes_expiry_at = -math.inf
         self._sealed_s = math.inf
         self._proposed_s, self._commit_delay_s = math.inf, 0.0
         """When the last configuration was proposed, and how long it has been pending."""
@@ -114,6 +117,8 @@ class Reconfigurer:
 
     def poll(self, now: float) -> None:
         log, leader, current = self._log, self._leader, self._log.configuration
+        if now >= self._free_bytes_expiry_at:
+            self._free_bytes, self._free_bytes_expiry_at = {}, now + _FREE_BYTES_LIFETIME_S
         self._sealed_s = math.inf if current.allows_commits else min(self._sealed_s, now)
         if leader.is_configuration_pending:
             self._commit_delay_s = now - self._proposed_s
