@@ -15,6 +15,7 @@ from testbed.nodes.poses import (
     measure_pose_error,
 )
 from tilemesh.nodes.point_exchange import PointOffer
+from tilemesh.protocol.messages import ReadRequest
 from tilemesh.protocol.mission import TABLET_ID
 
 EXPLORE = "swarm.navigation=explore"
@@ -193,17 +194,21 @@ def test_paused_scout_is_unverified_until_it_matches_and_sheds_nothing(start_swa
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_scout_that_restarts_in_unmapped_space_flies_back_to_the_map(start_swarm, seed):
-    fault = '{kind = "out_of_range", target = "scouts", count = 1, at_s = 30, duration_s = 30}'
-    site = "building.floors=1", "building.width_m=48", "building.depth_m=24", f"seed={seed}"
-    settings = "swarm.drones=4", "duration_s=150", f"faults=[{fault}]"
-    swarm = start_swarm(*FULL_SENSOR, EXPLORE, *site, *settings)
-    scout = swarm.scout_ids[0]
-    swarm.run_for(60)
+    site = "building.floors=1", "building.width_m=64", "building.depth_m=24", f"seed={seed}"
+    swarm = start_swarm(*FULL_SENSOR, EXPLORE, *site, "swarm.drones=4", "duration_s=240")
+    scout, grid = swarm.scout_ids[0], swarm.plan.grid
+    swarm.wait_until(lambda: len(swarm.read_tiles()) >= 8)
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, ReadRequest)
+    swarm.run_for(5)
+    centers = np.add([grid.get_tile_origin(tile) for tile in swarm.read_tiles()], (2, 2, 1))
+    platform = swarm.get_node(scout)._context.platform
+    swarm.wait_until(lambda: np.linalg.norm(centers - platform.get_position(), axis=1).min() > 10)
     swarm.restart_node(scout)
-    swarm.run_for(8)
+    swarm.accept_delivery, restart_s = lambda envelope: True, swarm.now
+    swarm.run_for(6)
     assert not is_verified(swarm, scout)
-    swarm.wait_until(lambda: get_last_write_time(swarm, scout) > 60)
-    assert swarm.now < 120
+    swarm.wait_until(lambda: get_last_write_time(swarm, scout) > restart_s)
+    assert swarm.now < restart_s + 60
 
 
 @pytest.mark.parametrize("navigation", [(), (EXPLORE,)])
