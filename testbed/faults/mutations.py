@@ -6,6 +6,7 @@ import msgspec
 
 from testbed.replication.mutations import SLOW_APPLY_PLANTS, count_any_majority, time_out_slow_copy
 from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
@@ -16,6 +17,7 @@ from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.restore.restorer import Restorer
+from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.launch import Dormancy
 from tilemesh.replication.sharding.placement import Placement
 from tilemesh.replication.sharding.placer import Placer
@@ -84,6 +86,21 @@ def read_below_version(patch):
 
     patch.setattr(ReadServer, "is_servable", lambda self, request: True)
     patch.setattr(Tablet, "_store_view", store_any_view)
+
+
+def accept_earlier_nonce(patch):
+    """A restarted tablet takes the batches that were on their way to its earlier boot."""
+    patch.setattr(FeedReceiver, "_has_own_nonce", lambda self, message: True)
+
+
+def tag_views_unconfirmed(patch):
+    """A leader that hears a new nonce does not ask its members whether it still leads."""
+
+    def confirm_at_once(self, shard_id, callback):
+        callback(self._shards[shard_id].log.client_index)
+        return True
+
+    patch.setattr(ReplicationService, "confirm_index", confirm_at_once)
 
 
 def rebase_by_renumbering(patch):
@@ -203,6 +220,8 @@ PLANTS = {
         skip_fsync,
         vote_while_recovering,
         read_below_version,
+        accept_earlier_nonce,
+        tag_views_unconfirmed,
         rebase_by_renumbering,
         drop_slow_member,
         omit_tablet_witness,

@@ -5,7 +5,7 @@ from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.trust import Freshness
 
-TRUSTED_STATES = {Freshness.CURRENT, Freshness.UNMAPPED}
+TRUSTED_STATES = {Freshness.RECEIVED, Freshness.UNMAPPED}
 
 
 def send_request(swarm, path):

@@ -34,6 +34,7 @@ def test_seed_reproduces_its_run(tmp_path):
         (mutations.skip_fsync, "elections", 1),
         (mutations.vote_while_recovering, "elections", 2),
         (mutations.read_below_version, "elections", 3),
+        (mutations.accept_earlier_nonce, "readers", 3),
         (mutations.rebase_by_renumbering, "hot_tiles", 4),
     ],
 )

@@ -1,12 +1,10 @@
-from unittest.mock import Mock
-
 import numpy as np
 import pytest
 
 from testbed.nodes.probes import TEXTURED
 from tilemesh.evaluation.audit.replay import TileReplay
 from tilemesh.model.appearance.hash_table import read_table
-from tilemesh.nodes.appearance_permit import AppearancePermit, PermitIssuer
+from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.protocol.messages import OutcomeQuery, Quality, ReadRequest, Submit
@@ -90,8 +88,8 @@ def test_priority_region_is_textured_before_the_rest(start_swarm):
         if not is_announced:
             swarm.accept_delivery = lambda e: not isinstance(e.message, PriorityRegion)
         swarm.run_for(12)
-        submits = [e.message for e in swarm.deliveries if isinstance(e.message, Submit)]
-        tiles = [max(submits, key=lambda submit: len(submit.payload)).tile]
+        sizes = {view.tile: len(view.data) for view in swarm.read_tablet_views()}
+        tiles = [max(sizes, key=sizes.get)]
         swarm.get_node(TABLET_ID).set_priority_tiles(tiles)
         swarm.run_for(12)
         shares.append(measure_textured_share(swarm, tiles))
@@ -109,9 +107,8 @@ def test_untextured_building_costs_next_to_no_appearance(start_swarm):
 @pytest.mark.parametrize("delivers_permits", [True, False])
 def test_only_markings_are_written_without_a_permit(start_swarm, delivers_permits):
     swarm = start_swarm(*TEXTURED, "duration_s=100")
-    swarm.accept_delivery = lambda e: (
-        delivers_permits or not isinstance(e.message, AppearancePermit)
-    )
+    if not delivers_permits:
+        swarm.get_node(TABLET_ID)._feed.permits.check_permit = lambda now: False
     swarm.run_for(100)
     assert (measure_textured_share(swarm) > 0.5) == delivers_permits
     assert measure_textured_share(swarm) > 0
@@ -120,19 +117,24 @@ def test_only_markings_are_written_without_a_permit(start_swarm, delivers_permit
 
 
 def test_permit_waits_until_every_floor_has_stopped_growing(start_swarm):
-    plan, mesh = start_swarm().plan, Mock(**{"list_relays.return_value": []})
-    issuer, permit_times_s = PermitIssuer(plan, mesh, 0), []
-    mesh.broadcast = lambda now, payload: permit_times_s.append(now)
+    plan = start_swarm().plan
+    issuer, permit_times_s = PermitIssuer(plan, 0), set()
+
+    def poll_issuer(now):
+        """A permit lasts for 20 s from when it is issued."""
+        assert issuer.check_permit(now) == (now - issuer._issued_at <= 20)
+        permit_times_s.add(issuer._issued_at)
+
     for now in range(150):
         issuer.record_area(0, min(now, 20))
         issuer.record_area(plan.grid.tile_count - 1, np.clip(now - 50, 0, 20) + 5 * (now >= 100))
-        issuer.poll(now)
-    assert 70 < permit_times_s[0] <= 82
+        poll_issuer(now)
+    assert 70 < min(t for t in permit_times_s if t >= 0) <= 82
     assert not any(100 <= now < 106 for now in permit_times_s)
-    assert permit_times_s[-1] > 140
+    assert max(permit_times_s) > 140
     issuer.record_area(0, 16)
     issuer.record_area(1, 4)
     for now in range(150, 200):
-        issuer.poll(now)
+        poll_issuer(now)
     assert not any(150 <= now < 168 for now in permit_times_s)
-    assert permit_times_s[-1] > 190
+    assert max(permit_times_s) > 190

@@ -6,8 +6,8 @@ import msgspec
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.nodes.batch_codec import MAX_BATCH_MESSAGE_COUNT
-from tilemesh.nodes.feed_messages import PositionBatch, PositionReport
 from tilemesh.nodes.mesh_node import _BATCH_CODEC
+from tilemesh.nodes.position_messages import PositionBatch, PositionReport
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import DeltaId, Quality, Release, Submit
 from tilemesh.replication.wire import encode_message
@@ -22,7 +22,8 @@ def test_any_batch_of_real_messages_round_trips_and_its_mutations_are_contained(
         ((2**32 - 1, 0, -(2**31), 2**31, -1, 0), (0, 2**32 - 1, 2**31, -1, 0, 255))
     )
     payloads = [
-        encode_message(message) for message in messages + 20 * [PositionBatch(((1, 0, extreme),))]
+        encode_message(message)
+        for message in messages + 20 * [PositionBatch(((1, 0, extreme),), 0)]
     ]
     for _ in range(300):
         batch = generator.choices(payloads, k=generator.randint(1, MAX_BATCH_MESSAGE_COUNT))

@@ -8,8 +8,6 @@ from tilemesh.model.appearance import training
 from tilemesh.model.appearance.blocks import CONFIDENCE_WEIGHTS
 from tilemesh.model.appearance.layout import LUMA_ROOT
 from tilemesh.model.appearance.selection import find_markings
-from tilemesh.nodes.feed_messages import FeedViews
-from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Quality
 
 
@@ -70,16 +68,10 @@ def test_faint_marking_of_one_block_is_delivered_before_the_drain(start_swarm, m
     assert expected_tiles <= list_marked_tiles(swarm)
 
 
-def test_plain_color_needs_no_idle_air_time_once_the_map_has_stopped_growing(start_swarm):
+def test_plain_color_arrives_on_a_busy_channel_once_the_map_has_stopped_growing(start_swarm):
     swarm = start_swarm("radio.shared_channel=true", "duration_s=130")
     for node_id in swarm.replica_ids:
-        context = swarm.get_node(node_id)._context
-
-        def drop_idle_views(now, target, message, traffic, send=context.send_message, **options):
-            is_idle = isinstance(message, FeedViews) and traffic == TrafficClass.APPEARANCE
-            return is_idle or send(now, target, message, traffic, **options)
-
-        context.send_message = drop_idle_views
+        swarm.get_node(node_id)._mesh.get_contention = lambda: 1.0
     swarm.run_for(130)
     assert np.mean([q == Quality.FULL for *_, q in swarm.read_tablet_map().values()]) > 0.9
 

@@ -11,8 +11,8 @@ from testbed.nodes.swarm import build_small_world
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
-from tilemesh.nodes.feed_messages import StoredVersion
-from tilemesh.nodes.replica.feed_schedule import Subscription
+from tilemesh.nodes.feed_messages import Credit, FeedRequest, SessionId, StoredVersion
+from tilemesh.nodes.replica.feed_schedule import FeedQueue
 from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, Scout
 from tilemesh.protocol.messages import Quality
@@ -127,27 +127,22 @@ def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     """All of a third of 12,288 tiles are held, changed again, and in the priority region."""
     tiles = tuple(range(8192, 12_288))
     tracemalloc.start()
-    subscription = Subscription(
-        shard=0,
-        delay_s=1.0,
-        epoch=1,
-        min_index=0,
-        tiles=tiles,
-        window_bytes=1e3,
-        sequence=0,
-    )
-    subscription.record_priority_tiles(tiles)
-    for tile in tiles:
-        subscription.record_stored_version(StoredVersion(tile, 1, Quality.GEOMETRY), False)
-        subscription.record_version(1.0, tile, 2)
-    assert 0 < len(subscription.list_unmeasured_tiles(1.0)) < 200
-    assert subscription.select_tiles(2.0, 0.0)[1]
+    queue = FeedQueue(tiles, has_history=True)
+    for start in range(0, len(tiles), 1000):
+        part = tiles[start : start + 1000]
+        stored_versions = tuple(StoredVersion(tile, 1, Quality.GEOMETRY) for tile in part)
+        bounds = part[0], part[-1]
+        request = FeedRequest(0, 0, SessionId(1, 0), 0, *bounds, stored_versions, part, False)
+        queue.record_request(1.0, request, lambda tile: 2)
+    del request, stored_versions, part
+    assert 0 < len(queue.list_unmeasured_tiles(1.0)) < 200
+    assert queue.select_tiles(2.0, Credit(1e3, 1e3, False, False), 0.0)[1]
     current_bytes, peak_bytes = tracemalloc.get_traced_memory()
-    assert subscription.count_pending_tiles() == len(tiles)
-    assert current_bytes - UNACCOUNTED_BYTES <= subscription.count_bytes() < 32 * len(tiles)
+    assert queue.count_pending_tiles() == len(tiles)
+    assert current_bytes - UNACCOUNTED_BYTES <= queue.nbytes < 32 * len(tiles)
     assert peak_bytes - current_bytes < WORKING_MEMORY_BYTES
-    accounted_bytes, owner = subscription.count_bytes(), SimpleNamespace(state=subscription)
-    del subscription
+    accounted_bytes, owner = queue.nbytes, SimpleNamespace(state=queue)
+    del queue
     assert 30_000 < measure_freed_bytes(owner, "state") <= accounted_bytes
 
 
@@ -188,16 +183,15 @@ def test_replica_accounts_for_its_shards_and_the_feed(start_swarm):
     def get_feed_bytes(replica_id):
         return swarm.get_node(replica_id)._feed.nbytes
 
-    swarm.restart_node(TABLET_ID, wipes_disk=True)  # A feed is largest with many views in flight.
-    swarm.wait_until(lambda: max(map(get_feed_bytes, swarm.replica_ids)) > 20_000)
     node_id = max(swarm.replica_ids, key=get_feed_bytes)
     del node
     swarm.deliveries.clear()
     accounted_bytes = swarm.get_node(node_id).get_memory_bytes()
     feed_bytes = swarm.get_node(node_id)._feed.nbytes
+    swarm.get_node(node_id)._context.reporter.list_statuses = None
     freed_feed_bytes = measure_freed_bytes(swarm.get_node(node_id), "_feed")
     freed_bytes = freed_feed_bytes + measure_freed_bytes(swarm.simulator.hosts[node_id], "node")
-    assert 10_000 < freed_feed_bytes <= feed_bytes
+    assert 5000 < freed_feed_bytes <= feed_bytes
     assert 2 * freed_feed_bytes < freed_bytes <= accounted_bytes - WORKING_MEMORY_BYTES
     assert max(peaks) <= WORKING_MEMORY_BYTES
 

@@ -46,7 +46,6 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     sector_tables = {f"Update.{name}" for name in table_names}
     tables = {
         "FeedStatus.outdated_mask",
-        "FeedStatus.unacknowledged_mask",
         "RestoreRequest.pending_mask",
         "Coverage.levels",
         "Digest.versions",
@@ -84,7 +83,8 @@ def test_frame_as_a_payload_is_neither_applied_nor_stored(start_swarm):
     swarm = start_swarm()
     swarm.drain()
     tiles, stored = swarm.read_tiles(), swarm.read_tablet_views()
-    submit, feed = swarm.list_deliveries(Submit)[-1], swarm.list_deliveries(FeedViews)[-1]
+    submit = swarm.list_deliveries(Submit)[-1]
+    *_, feed = (e for e in swarm.list_deliveries(FeedViews) if e.message.views)
     frame = swarm.world.render_frame(submit.source, 20)
     pixels = frame.depth.tobytes() + frame.color.tobytes()
     replace = msgspec.structs.replace

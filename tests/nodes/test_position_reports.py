@@ -1,7 +1,8 @@
 import math
 
-from tilemesh.nodes.feed_messages import DroneFlag, DroneState, PositionBatch, PositionReport
+from testbed.viewer.freshness import read_status
 from tilemesh.nodes.navigation.messages import Gossip
+from tilemesh.nodes.position_messages import DroneState, PositionBatch, PositionReport
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID
@@ -57,7 +58,7 @@ def test_report_that_misses_the_relays_turn_is_forwarded_with_its_age(start_swar
     for age in (7, 70, 700):
         swarm.run_for(2)
         report, start_s = PositionReport(((999, age, 0, 0, 0, 0),)), swarm.now
-        swarm.inject(2, 1, PositionBatch(((2, age, report),)))
+        swarm.inject(2, 1, PositionBatch(((2, age, report),), TABLET_ID))
         swarm.run_for(2)
         ages = [
             forwarded_age - age
@@ -91,31 +92,14 @@ def test_state_of_an_exploring_scout_shares_the_packet_of_its_gossip(start_swarm
     assert len(gossips & states) > 0.6 * len(states) > 0
 
 
-def test_relay_flags_the_states_that_it_has_carried_to_another_floor(start_swarm):
-    swarm = start_swarm("radio.loss=0")
-    swarm.run_for(20)
-    context, scout = swarm.get_node(1)._context, swarm.scout_ids[0]
-    floor = swarm.plan.get_floor(context.platform.get_position()[2])
-    for heard_floor, expected_code in [(floor, 0), (1 - floor, DroneFlag.CARRIED)]:
-        context.reporter._reported_s = 0
-        context.reporter._scouts = {scout: (swarm.now, heard_floor, DroneState(0, 0, 0, 0))}
-        context.reporter._report_scouts(swarm.now)
-        assert context.reporter._reports[-1][2].positions[-1] == (scout, 0, 0, 0, 0, expected_code)
-
-
-def test_scout_without_a_relay_on_its_floor_proves_contact_right_after_a_partition(start_swarm):
+def test_floor_without_a_relay_is_heard_right_after_a_partition(start_swarm):
     fault = '{at_s=40, kind="partition", floors=[1], duration_s=30}'
     swarm = start_swarm("duration_s=100", "sensor.rate_hz=0.2", f"faults=[{fault}]")
     swarm.run_for(60)
-    upper_ids = {
-        n for n, host in swarm.simulator.hosts.items() if host.node._context.reporter._get_floor()
-    }
-    for node_id in upper_ids.intersection(swarm.replica_ids):
-        swarm.simulator.kill_node(node_id)
+    for node_id in swarm.replica_ids:
+        if swarm.plan.get_floor(swarm.get_node(node_id)._context.platform.get_position()[2]):
+            swarm.simulator.kill_node(node_id)
+    assert read_status(swarm)["cut_off_floors"] == [1]
     swarm.run_for(18)
-    urgent_states = [
-        e for e in swarm.list_deliveries(DroneState) if e.message.flight_code & DroneFlag.URGENT
-    ]
-    assert {e.source for e in urgent_states} == upper_ids.intersection(swarm.scout_ids) != set()
-    assert min(e.t for e in urgent_states) > 70
-    assert swarm.get_node(TABLET_ID)._contacts.floor_silence_s == {}
+    status = read_status(swarm)
+    assert set(status["cut_off_floors"]) <= set(status["stalled_floors"])

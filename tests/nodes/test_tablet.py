@@ -1,8 +1,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, FeedViews, Subscribe
-from tilemesh.protocol.messages import CodedView, Quality, ReadReply, ViewId
+from testbed.nodes.feeds import get_receiver
+from tilemesh.nodes.feed_messages import FeedViews, SessionId, read_announcement
+from tilemesh.protocol.messages import CodedView, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID
 
 
@@ -29,8 +30,11 @@ class ViewSource:
         )
         return CodedView(self.tile, version, self.states[version].digest, quality, data, name)
 
-    def send_view(self, coded, index=2**31):
-        self.swarm.inject(1, TABLET_ID, FeedViews(0, index, False, (coded,)))
+    def send_view(self, coded, nonce=None):
+        nonce = get_receiver(self.swarm).nonce if nonce is None else nonce
+        shard = self.swarm.placement.tile_shards[self.tile]
+        batch = FeedViews(nonce, shard, SessionId(0, 0), 1, 9, False, (coded,))
+        self.swarm.inject(1, TABLET_ID, batch)
         self.swarm.get_node(TABLET_ID)._store.sync()
 
     def list_stored(self):
@@ -66,40 +70,32 @@ def test_difference_is_decoded_only_against_the_view_that_it_names(source):
     assert (stored.version, decoded.digest) == (3, source.build_view(3, Quality.FULL).digest)
 
 
-def test_wiped_tablet_accepts_no_view_from_before_a_confirmed_index(source):
+@pytest.mark.parametrize("fault", ["wipe", "crash", "pause"])
+def test_tablet_accepts_no_view_that_was_meant_for_an_earlier_boot(source, fault):
     swarm, old_view = source.swarm, source.encode_view(1, Quality.FULL)
-    old_replies = [e for e in swarm.list_deliveries(ReadReply) if e.destination == TABLET_ID]
-    swarm.restart_node(TABLET_ID, wipes_disk=True)
-    for envelope in old_replies:
-        swarm.inject(envelope.source, TABLET_ID, envelope.message)
-    source.send_view(old_view)
+    old_nonce = get_receiver(swarm).nonce
+    if fault == "pause":  # Another host may have served newer views meanwhile.
+        swarm.simulator.pause_node(TABLET_ID, swarm.now + 6)
+        swarm.run_for(7)
+    else:
+        swarm.restart_node(TABLET_ID, wipes_disk=fault == "wipe")
+    source.send_view(old_view, old_nonce)
     swarm.run_for(10)
-    source.send_view(old_view, index=2)
-    assert old_replies
+    source.send_view(old_view, old_nonce)
     assert source.list_stored() == []
 
     source.send_view(source.encode_view(3, Quality.FULL))
     assert source.list_stored() == [(3, Quality.FULL)]
 
 
-def test_leader_announcements_do_not_postpone_the_first_subscription(start_swarm):
-    swarm = start_swarm()
-    swarm.run_for(10)
-    swarm.restart_node(TABLET_ID)
-    swarm.deliveries.clear()
-    subscription = swarm.get_node(TABLET_ID)._subscriptions[0]
-    announcement = FeedStatus(0, epoch=0, is_connected=True, pending_count=0, outdated_mask=b"")
-    for _ in range(4):
-        swarm.inject(subscription._route.target, TABLET_ID, announcement)
-        swarm.run_for(3)
-    assert 0 in {envelope.message.shard for envelope in swarm.list_deliveries(Subscribe)}
-
-
 def test_refinements_pause_while_geometry_fills_the_radio(source):
     swarm, coded = source.swarm, source.encode_view(3, Quality.GEOMETRY)
-    swarm.wait_until(lambda: swarm.list_deliveries(FeedAck))
-    assert swarm.list_deliveries(FeedAck)[-1].message.accepts_refinements
+
+    def accepts_refinements():
+        return read_announcement(swarm.get_node(1)._mesh, TABLET_ID).credit.accepts_refinements
+
+    assert accepts_refinements()
     for _ in range(int(2 * swarm.plan.radio.bytes_per_s / len(coded.data))):
         source.send_view(coded)
-    swarm.wait_until(lambda: not swarm.list_deliveries(FeedAck)[-1].message.accepts_refinements)
-    swarm.wait_until(lambda: swarm.list_deliveries(FeedAck)[-1].message.accepts_refinements)
+    swarm.wait_until(lambda: not accepts_refinements())
+    swarm.wait_until(accepts_refinements)

@@ -1,6 +1,5 @@
 """When a scout writes, and what it learns of a shard's coverage."""
 
-import itertools
 import math
 
 import numpy as np
@@ -14,11 +13,9 @@ from tilemesh.nodes.coverage_messages import (
     encode_levels,
     measure_level,
 )
-from tilemesh.nodes.feed_messages import FeedAck, FeedStatus, Subscribe
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.nodes.scout.write_schedule import WriteClass
-from tilemesh.protocol.messages import Quality, ReadReply, ReadRequest
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.messages import Quality, ReadReply
 
 TOWER = ("building.floors=6", "swarm.drones=10", "swarm.replicas=6")
 
@@ -83,12 +80,12 @@ def test_evidence_waits_longer_if_it_is_small_distant_or_probably_mapped(start_s
     assert find_write_time(scout, near, large) == near_s
 
 
-def test_transit_evidence_waits_for_an_idle_channel_despite_a_permit(start_swarm):
+def test_transit_evidence_waits_for_an_idle_channel_despite_a_permit(start_swarm, monkeypatch):
     swarm = start_swarm(*TOWER)
     scout, shard = swarm.get_node(swarm.scout_ids[0]), 0
     own, from_transit = PendingTile(0, 0, 0, 4), PendingTile(0, 0, 0, 4, is_transit=True)
     own_s, idle_s = (find_write_time(scout, shard, pending) for pending in (own, from_transit))
-    scout._schedule.permit_s = math.inf
+    monkeypatch.setattr("tilemesh.nodes.scout.write_schedule.has_permit", lambda context: True)
     assert find_write_time(scout, shard, from_transit) == own_s
     scout._mesh.get_load = lambda: 0.3
     assert find_write_time(scout, shard, from_transit) > 4 * idle_s
@@ -117,27 +114,6 @@ def test_redundant_writes_to_one_neighbour_leave_room_for_another(start_swarm, i
     for tile in swarm.placement.get_tiles(0)[: write_class.window]:
         scout._writer.start_read(0.0, tile, write_class, write_class.write_priority)
     assert scout._writer.count_free_slots(1, write_class) == write_class.window * is_neighbour
-
-
-def test_tablet_polls_no_shard_whose_leader_reports(start_swarm):
-    swarm = start_swarm("radio.loss=0", "duration_s=150", "building.textures=false")
-    swarm.run_for(100)
-    earlier_statuses = swarm.list_deliveries(FeedStatus)
-    swarm.deliveries.clear()
-    swarm.run_for(45)
-    requests = [
-        e.message
-        for e in swarm.list_deliveries(Subscribe | ReadRequest | FeedAck)
-        if e.source == TABLET_ID
-    ]
-    assert all(isinstance(m, FeedAck) and not m.requests_status for m in requests)
-    for subscription in swarm.get_node(TABLET_ID)._subscriptions.values():
-        assert swarm.now - subscription.contact_s < 13
-    for shard in range(len(swarm.placement.members)):
-        times_s = [e.t for e in earlier_statuses if e.message.shard == shard][-1:]
-        times_s += [e.t for e in swarm.list_deliveries(FeedStatus) if e.message.shard == shard]
-        assert len(times_s) >= 4
-        assert max(b - a for a, b in itertools.pairwise([*times_s, swarm.now])) < 12.5
 
 
 def test_small_evidence_waits_longer_on_one_channel_than_on_sixteen(start_swarm):

@@ -1,11 +1,6 @@
-from unittest import mock
-
 from testbed.replication.clients import create_read, create_submit
-from tilemesh.nodes.replica.feed_schedule import FeedPriority
 from tilemesh.protocol.messages import ReadReply, Redirect, Unavailable
-from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.raft.messages import Append, AppendReply
-from tilemesh.replication.wire import decode_message
+from tilemesh.replication.raft.messages import AppendReply
 
 
 def test_stale_follower_answers_only_readers_that_have_seen_nothing_newer(cluster, client):
@@ -18,16 +13,6 @@ def test_stale_follower_answers_only_readers_that_have_seen_nothing_newer(cluste
     assert reply.view.version == 1
     assert client.send_request(follower, create_read(min_version=2)) == [Unavailable(1)]
     assert client.send_request(follower, create_read(min_index=3)) == [Unavailable(1)]
-
-
-def test_index_that_the_tablet_needs_to_subscribe_precedes_other_shards_views(cluster):
-    leader = cluster.replicas[cluster.find_leader()]
-    with mock.patch.object(leader.mesh, "send", wraps=leader.mesh.send) as send:
-        cluster.send_message(TABLET_ID, leader.node_id, create_read(min_index=None))
-        cluster.run_for(1)
-    calls = (call for call in send.call_args_list if call.args[1] == TABLET_ID)
-    (reply,) = (call for call in calls if not isinstance(decode_message(call.args[2]), Append))
-    assert reply.kwargs["priority"] > FeedPriority.GEOMETRY
 
 
 def test_confirmed_read_is_not_answered_by_a_deposed_leader(cluster, client):

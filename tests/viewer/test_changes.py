@@ -6,7 +6,7 @@ import pytest
 from testbed.viewer.change_logs import LAYOUT, create_log
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.store import SwarmStatus
-from tilemesh.protocol.geometry import CELL_OCCUPIED
+from tilemesh.protocol.geometry import CELL_OCCUPIED, CELL_UNKNOWN
 from tilemesh.replication.registers.writes import Registers, Writer
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change, ChangeLog
@@ -126,3 +126,23 @@ def test_records_restore_the_changes_that_still_hold(monkeypatch, is_repaired):
     wiped_log = ChangeLog(SimpleNamespace(layout=LAYOUT, list_views=lambda _: fetched_views))
     status = SwarmStatus(60, [], [], [], changed_cells=wiped_backup.changed_cells)
     assert wiped_log.list_changes(Snapshot(60, {}, status)) == ([] if is_repaired else expected)
+
+
+@pytest.mark.parametrize("hidden_layer", [(0, -2), (1, 1)], ids=["below", "above"])
+def test_single_cell_that_does_not_open_the_slab_is_no_change(monkeypatch, hidden_layer):
+    """As at the top of a car, or under a roof, where noise frees a cell beside unknown space."""
+    log, (tile, layer) = create_log(monkeypatch, (30, 0, 1), (30, 1, 1)), hidden_layer
+    for view in log._archive.list_views(0):
+        if view.tile == tile:
+            view.data[..., layer] = CELL_UNKNOWN
+            view.data[..., 0 if tile else -1] = CELL_OCCUPIED if view.t else view.data[0, 0, 0]
+    assert log.list_changes(Snapshot(30, {}, None)) == []
+
+
+def test_surface_that_is_found_beside_unknown_space_is_no_debris(monkeypatch):
+    """As in a stairwell, where rays first cross only the air above the stairs."""
+    log = create_log(monkeypatch, (30, 1, 0))
+    first, second = (view.data for view in log._archive.list_views(0) if view.tile == 1)
+    first[1:7, 1:7, 1] = second[1:7, 1:7, 1] = CELL_UNKNOWN
+    second[2:6, 2:6, 2] = CELL_OCCUPIED
+    assert log.list_changes(Snapshot(30, {}, None)) == []

@@ -77,7 +77,7 @@ def test_partitioned_floor_is_cut_off_within_20_s_and_clears_within_10_s(swarm, 
         status = tablet.fetch_json(f"status?at_s={t}")
         assert 1 in status["cut_off_floors"]
         assert status["cut_off_since_s"] < 47
-        assert Freshness.CURRENT not in status["tile_states"][20:]
+        assert Freshness.RECEIVED not in status["tile_states"][20:]
 
 
 def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
@@ -85,8 +85,11 @@ def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
     assert tablet.fetch_json("changes") == []
     card = mark_floor(tablet, 1)
     expect(card).to_have_class("card stack warning")
+    expect(card).to_contain_text("Seen since the mark0 of 20 tiles")
     advance_mission(swarm, tablet, 180)
-    expect(card).to_contain_text("A scout was there")
+    seen_tiles = tablet.fetch_json("status")["priority_seen_tiles"]
+    assert len(seen_tiles) >= 15
+    expect(card).to_contain_text(f"Seen since the mark{len(seen_tiles)} of 20 tiles")
     expect(tablet.page.locator("#change-banner")).to_contain_text("Changed: floor 1.")
     expect(tablet.page.locator("#floor-1")).to_contain_text("CHANGED")
     assert all(125 < change["t"] <= 180 for change in tablet.fetch_json("changes"))
@@ -138,7 +141,7 @@ def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
     expect(tablet.page.locator("#floor-0")).to_contain_text(re.compile(r"\d+ (s|min) ago"))
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=0").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
-    assert f"near parts of this floor for {ages_s[0]:.0f} s".encode() in text.stdout
+    assert f"this floor have not been seen for {ages_s[0]:.0f} s".encode() in text.stdout
     tablet.select_floor(0)
     tablet.press_button("Route")
     tablet.tap_position((10, 3, 0))
@@ -153,4 +156,4 @@ def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
 def test_last_replica_cannot_save(swarm, tablet):
     advance_mission(swarm, tablet, 320)
     expect(tablet.page.locator("#notices")).to_contain_text("nothing new can be saved")
-    assert Freshness.CURRENT not in tablet.fetch_json("status")["tile_states"]
+    assert Freshness.RECEIVED not in tablet.fetch_json("status")["tile_states"]

@@ -7,7 +7,6 @@ from playwright.sync_api import expect
 
 from testbed.browser import TIMEOUT_S, wait_until
 from testbed.viewer.swarm import SteppedSwarm, advance_mission, build_small_world
-from tilemesh.viewer.trust import Freshness
 
 FAULTS = """
 [[faults]]
@@ -61,14 +60,14 @@ def test_floor_without_contact_since_the_launch_is_announced_within_20_s(swarm, 
     )
 
 
-def test_floor_that_is_cut_off_from_launch_is_flagged_with_its_drones(swarm, tablet):
+def test_floor_without_contact_since_the_launch_is_flagged_with_its_drones(swarm, tablet):
     status = advance_mission(swarm, tablet, 35)
-    expect(tablet.page.locator("#floor-1")).to_contain_text("CUT OFF")
+    expect(tablet.page.locator("#floor-1")).to_contain_text("No contact")
     assert status["unheard_floors"] == [1]
     tablet.page.tap("#roster-summary")
     names = status["unheard_drones"]
     expect(tablet.page.locator("#tool-panel")).to_contain_text(
-        f"Never heard: {len(names)}{', '.join(names)}"
+        f"Not heard since the launch: {len(names)}{', '.join(names)}"
     )
 
 
@@ -91,24 +90,23 @@ def test_openings_are_marked_and_unseen_spaces_are_listed(swarm, tablet):
     assert "safe" not in tablet.page.inner_text("body").lower()
 
 
-def test_floor_with_silent_scouts_is_stale_everywhere_although_its_relays_answer(swarm, tablet):
+def test_silent_scouts_are_announced_although_their_relays_answer(swarm, tablet):
     assert advance_mission(swarm, tablet, 110)["cut_off_tiles"] == []
     status = advance_mission(swarm, tablet, 130)
     assert all(drone["is_recent"] for drone in status["drones"] if drone["is_relay"])
-    assert set(status["tile_states"][20:]) == {Freshness.STALE}
+    assert status["floor_observed_s"][1] <= 110
     notices, panel = tablet.page.locator("#notices"), tablet.page.locator("#tool-panel")
-    expect(notices).to_contain_text("Cut off: floor 1.")
+    expect(notices).to_contain_text("silent scouts, last heard on floor 1.")
     tablet.select_floor(1)
     tablet.tap_position((2, 2, 3))
-    expect(panel).to_contain_text("Tile 20: staleThis part of the building is cut off")
+    minutes, seconds = divmod(int(status["tile_observed_s"][20]), 60)
+    expect(panel).to_contain_text(f"As observed at {minutes}:{seconds:02}.")
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=1").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
-    assert b"Cut off: no radio contact" in text.stdout
-    assert b"Stale or unavailable tiles: 20" in text.stdout
+    assert b"Silent drones on this floor" in text.stdout
 
     advance_mission(swarm, tablet, 150)
     expect(notices).to_be_empty()
-    expect(panel).not_to_contain_text("cut off")
     tablet.select_floor(0)
     expect(panel).not_to_contain_text("Tile 20")
 
@@ -119,7 +117,7 @@ def test_a_tap_in_the_roster_finds_a_silent_drone(swarm, tablet):
     assert 138 < drone["t"] <= 151
     tablet.press_button("Drones: 10 of 11")
     row = tablet.page.get_by_role("button", name=drone["name"])
-    expect(row).to_contain_text(f"Silent since 2:{int(drone['t'] - 120)}")
+    expect(row).to_contain_text(f"Last heard at 2:{int(drone['t'] - 120)}")
     row.tap()
     expect(tablet.page.locator("#floor-title")).to_have_text("Floor 1")
     x, y = tablet.read_state(f"view.projectPoint({drone['position']})")
@@ -133,8 +131,8 @@ def test_ages_keep_counting_without_a_connection(swarm, tablet):
     status = advance_mission(swarm, tablet, 170)
     page, panel = tablet.page, tablet.page.locator("#tool-panel")
     tablet.tap_position((2, 2, 0))
-    expect(panel).to_contain_text("Tile 0: current")
-    expect(panel).to_contain_text("Current tiles")
+    expect(panel).to_contain_text("Tile 0: received")
+    expect(panel).to_contain_text("Received tiles")
     # The stepped mission has speed 0.
     page.route("**/api/status*", lambda route: route.fulfill(json={**status, "speed": 100}))
     tablet.wait_for_state("state.status.speed === 100")
@@ -142,5 +140,5 @@ def test_ages_keep_counting_without_a_connection(swarm, tablet):
     expect(panel).to_contain_text("Tile 0: stale")
     tablet.wait_for_state("state.status.t > 400")
     expect(panel).to_contain_text("min ago")
-    expect(panel).to_contain_text("Current tiles0 of 20")
+    expect(panel).to_contain_text("Received tiles0 of 20")
     expect(page.locator("#roster-summary")).to_have_text("Drones: 0 of 11")

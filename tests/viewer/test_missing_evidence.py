@@ -15,8 +15,7 @@ from testbed.viewer.freshness import (
     restart_out_of_range,
     send_request,
 )
-from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
-from tilemesh.nodes.scout.evidence import PendingTile
+from tilemesh.nodes.feed_messages import FeedViews
 from tilemesh.protocol.messages import OutcomeQuery, ReadRequest, Submit
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.viewer.trust import Freshness
@@ -89,18 +88,16 @@ def test_tile_whose_view_is_lost_in_transit_is_never_trusted(start_swarm):
         assert not list_trusted_tiles(swarm) & tiles
 
 
-def test_first_status_of_a_subscription_names_the_unmeasured_tiles(start_swarm):
-    swarm = start_swarm()
-    swarm.run_for(30)
+def test_wiped_tablet_lists_the_tiles_that_it_lacks_as_outstanding(start_swarm):
+    swarm = start_swarm("duration_s=15")
+    swarm.drain()
     swarm.restart_node(TABLET_ID, wipes_disk=True)
-    epochs = {envelope.message.epoch for envelope in swarm.list_deliveries(FeedStatus)}
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, FeedViews)
     swarm.run_for(20)
-    statuses = [envelope.message for envelope in swarm.list_deliveries(FeedStatus)]
-    status = next(status for status in statuses if status.epoch not in epochs)
-    assert int.from_bytes(status.outdated_mask).bit_count() == status.pending_count > 0
+    assert read_status(swarm)["outdated_tiles"] == sorted(swarm.read_tiles())
 
 
-def test_backlog_keeps_its_tiles_untrusted_and_does_not_look_fresh(start_swarm):
+def test_backlog_does_not_look_fresh_before_or_after_its_arrival(start_swarm):
     fault = '{at_s = 3, kind = "out_of_range", target = "scouts", count = 4, duration_s = 57}'
     swarm = start_swarm(f"faults=[{fault}]")
     swarm.run_for(59)
@@ -108,15 +105,15 @@ def test_backlog_keeps_its_tiles_untrusted_and_does_not_look_fresh(start_swarm):
         not isinstance(envelope.message, ReadRequest | Submit | OutcomeQuery)
     )
     swarm.run_for(25)
-    trusted_tiles, before = list_trusted_tiles(swarm), read_status(swarm)
+    before = read_status(swarm)
     swarm.accept_delivery = lambda envelope: True
     swarm.drain()
     after = read_status(swarm)
     changed_tiles = np.flatnonzero(np.less(before["tile_versions"], after["tile_versions"]))
     assert len(changed_tiles) > 10
     assert before["cut_off_floors"] == []
-    assert trusted_tiles.isdisjoint(changed_tiles)
-    assert set(after["tile_states"]) == {Freshness.CURRENT}
+    assert all((observed_s or 0) <= 3 for observed_s in before["tile_observed_s"])
+    assert set(after["tile_states"]) == {Freshness.RECEIVED}
     assert all(0 < observed_s <= 40 for observed_s in after["tile_observed_s"])
 
 
@@ -145,7 +142,6 @@ def test_scout_without_frames_observes_nothing(start_swarm):
     status = read_status(swarm)
     assert all(drone["is_impaired"] != drone["is_replica"] for drone in status["drones"])
     assert 0 < max(filter(None, status["tile_observed_s"])) <= 21
-    assert status["priority_visit_s"] is None
 
 
 def test_replicas_with_full_disks_cannot_save(start_swarm):
@@ -167,44 +163,3 @@ def test_changes_outlast_the_tablets_disk(start_swarm):
     swarm.restart_node(TABLET_ID, wipes_disk=True)
     swarm.run_for(25)
     assert first_change["floor"] in [c["floor"] for c in send_request(swarm, "changes").json()]
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a collapse that no scout sees leaves tiles current"
-)
-def test_unseen_collapse_leaves_no_tile_current(start_swarm):
-    swarm = start_swarm(
-        "building.width_m=20", 'faults=[{at_s = 90, kind = "collapse", floors = [1]}]'
-    )
-    swarm.run_for(91)
-    assert len(list_trusted_tiles(swarm)) < swarm.plan.grid.tile_count
-
-
-def test_retraction_on_a_scout_is_reported_at_once(start_swarm):
-    swarm = start_swarm()
-    swarm.run_for(60)
-    assert 0 in list_trusted_tiles(swarm)
-    scout = swarm.get_node(swarm.scout_ids[0])
-    scout._start_writes = lambda now: None
-    scout._evidence.pending[0] = PendingTile(*[swarm.now] * 3, 0.3, is_contradicted=True)
-    swarm.run_for(12)
-    assert 0 not in list_trusted_tiles(swarm)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a scout does not report evidence that is recent, small or from its transit",
-)
-def test_recent_unsaved_evidence_keeps_its_tile_untrusted(start_swarm):
-    swarm = start_swarm("building.width_m=40")
-    swarm.run_for(25)
-    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, ReadRequest)
-    swarm.run_for(12)
-    pending_tiles = {
-        tile
-        for scout in map(swarm.get_node, swarm.scout_ids)
-        for tile, pending in scout._evidence.pending.items()
-        if pending.novelty_m2 > 1
-    }
-    assert list_trusted_tiles(swarm).isdisjoint(pending_tiles)

@@ -39,16 +39,17 @@ def test_banner_names_a_storage_failure_until_it_ends(browser, run_directory):
 
 
 @pytest.mark.skipif(not shutil.which("pdftotext"), reason="needs Poppler")
-def test_pdf_names_a_storage_failure_and_no_tile_is_current(run_directory):
+def test_pdf_names_a_storage_failure_and_every_tile_is_stale(run_directory):
     clock = LiveClock()
     client = create_client(run_directory, clock=clock)
     status = client.get("/api/status").json()
-    assert Freshness.CURRENT in status["tile_states"]
+    assert Freshness.RECEIVED in status["tile_states"]
     clock.storage_failure = Failure.FULL_DISK
-    assert Freshness.CURRENT not in client.get("/api/status").json()["tile_states"]
+    assert Freshness.RECEIVED not in client.get("/api/status").json()["tile_states"]
     clock.set_time(status["t"] + 60)
     data = client.get("/api/exports/map.pdf?floor=0").content
     text = subprocess.check_output(["pdftotext", "-", "-"], input=data).decode()
     assert "the disk is full" in text
-    assert "contact" not in text
+    assert "radio contact" not in text
+    assert "replicas are in contact" not in text
     assert "Silent drones on" not in text

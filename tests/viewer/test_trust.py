@@ -21,20 +21,20 @@ def assess_at_100_s(
     held_tiles=range(12),
     outdated_tiles=(),
     names=(),
-    written_s=(),
     **fields,
 ):
     layout = MapLayout(GRID, (0, 3, 6), (1, 1, 1), TILE_SHARDS, 0, "", names, 18)
     views = {tile: StoredView(1, 0, tile, 1, 0, Quality.GEOMETRY, b"") for tile in held_tiles}
+    fields.setdefault("shard_synced_s", shard_contact_s)
     status = SwarmStatus(99, shard_contact_s, outdated_tiles, reports, **fields)
-    return assess_tiles(layout, Snapshot(100, views, status, dict(written_s)))
+    return assess_tiles(layout, Snapshot(100, views, status))
 
 
 def test_states_distinguish_a_silent_shard_from_one_that_has_not_reported():
     reports = [create_report(95, floor) for floor in range(3)]
     trust = assess_at_100_s(reports, [95, 60, None], [0, 1, 4, 8], outdated_tiles=[1, 2])
     assert [trust.states[tile] for tile in (0, 1, 2, 3, 4, 5, 8, 9)] == [
-        Freshness.CURRENT,
+        Freshness.RECEIVED,
         Freshness.STALE,
         Freshness.UNAVAILABLE,
         Freshness.UNMAPPED,
@@ -52,59 +52,41 @@ def test_late_shard_is_stale_before_its_floor_is_cut_off():
     assert (trust.states[4], trust.cut_off_tiles, trust.cut_off_floors) == (Freshness.STALE, {}, {})
 
 
-def test_floor_with_silent_scouts_is_stale_although_its_shard_and_relay_answer():
+def test_tiles_are_stale_while_reported_views_have_not_arrived():
+    reports = [create_report(95, floor) for floor in range(3)]
+    trust = assess_at_100_s(reports, shard_synced_s=[95, 70, None])
+    assert trust.states == [Freshness.RECEIVED] * 4 + [Freshness.STALE] * 8
+    assert not (trust.outdated_tiles)
+    assert not (trust.cut_off_floors)
+
+
+def test_floor_whose_drones_are_silent_is_stale_although_its_shard_answers():
     reports = [create_report(t, floor) for t, floor in [(95, 0), (95, 1), (40, 2), (50, 2)]]
-    trust = assess_at_100_s([*reports, create_report(98, 2, is_relay=True)])
-    assert trust.cut_off_floors == {2: 50}
-    assert trust.states == [Freshness.CURRENT] * 8 + [Freshness.STALE] * 4
+    trust = assess_at_100_s(reports)
+    assert (trust.cut_off_floors, trust.stalled_floors) == ({2: 50}, [])
+    assert trust.states == [Freshness.RECEIVED] * 8 + [Freshness.STALE] * 4
 
 
-def test_floor_that_scouts_have_left_is_not_cut_off_by_an_earlier_loss():
-    reports = [create_report(95, 0), create_report(20, 1), create_report(95, 2)]
-    assert assess_at_100_s(reports, floor_contact_s={1: 70}).cut_off_floors == {}
-    assert assess_at_100_s(reports, floor_contact_s={1: 22}).cut_off_floors == {1: 20}
-
-
-@pytest.mark.parametrize(("scouted_s", "expected"), [(83, {}), (81, {1: 80})])
-def test_floor_is_not_cut_off_within_a_timeout_of_a_scout_that_has_left(scouted_s, expected):
-    reports = [create_report(95, 0), create_report(80, 1), create_report(95, 2)]
-    assert assess_at_100_s(reports, floor_contact_s={1: scouted_s}).cut_off_floors == expected
-
-
-@pytest.mark.parametrize(("is_revisited", "expected"), [(False, {0: 30, 1: 30}), (True, {})])
-def test_tiles_nearest_to_a_silent_scout_are_cut_off_until_revisited(is_revisited, expected):
+def test_silent_scout_is_listed_and_implies_nothing_about_any_tile():
     reports = [create_report(95, floor, x=15) for floor in range(3)]
-    trust = assess_at_100_s([*reports, create_report(30, 0, x=1, is_revisited=is_revisited)])
-    assert (trust.cut_off_tiles, trust.cut_off_floors) == (expected, {})
+    trust = assess_at_100_s([*reports, create_report(30, 0, x=1)])
+    assert [drone.t for drone in trust.roster.heard_drones if not drone.is_recent] == [30]
+    assert (trust.cut_off_tiles, set(trust.states)) == ({}, {Freshness.RECEIVED})
 
 
-def test_tile_that_another_scout_has_written_since_a_loss_is_current():
-    reports = [*(create_report(95, floor, x=15) for floor in range(3)), create_report(30, 0, x=1)]
-    assert assess_at_100_s(reports, written_s={0: 60, 1: 40}).cut_off_tiles == {1: 30}
+def test_floor_that_was_never_heard_is_not_called_cut_off():
+    reports = [create_report(95, 0), create_report(95, 1), create_report(70, 1)]
+    trust = assess_at_100_s(reports, [95, 95, None], held_tiles=(), names=("absent",))
+    assert (trust.cut_off_floors, trust.unheard_floors) == ({}, [2])
+    assert (trust.states[8], trust.roster.unheard_names) == (Freshness.WAITING, ["absent"])
 
 
-def test_floor_stays_cut_off_after_its_silent_scouts_are_heard_on_another():
-    reports = [create_report(95, floor) for floor in range(2)]
-    trust = assess_at_100_s(reports, floor_contact_s={2: 68}, floor_silence_s={2: 68})
-    assert trust.cut_off_floors == {2: 68}
-    assert trust.states[8:] == [Freshness.STALE] * 4
-
-
-@pytest.mark.parametrize(
-    ("heard_s", "names", "joined_s", "expected"),
-    [
-        (90, (), 10, {}),
-        (90, ("absent",), 90, {}),
-        (90, ("absent",), 10, {2: 0}),
-        (70, (), 10, {2: 70}),
-    ],
-)
-def test_unheard_floor_is_cut_off_once_drones_are_missing(heard_s, names, joined_s, expected):
-    reports = [create_report(95, 0), create_report(95, 1), create_report(heard_s, 1)]
-    trust = assess_at_100_s(reports, held_tiles=(), names=names, joined_s=joined_s)
-    assert (trust.cut_off_floors, trust.unheard_floors) == (expected, [2])
-    assert trust.states[8] == (Freshness.UNAVAILABLE if expected else Freshness.WAITING)
-    assert trust.roster.unheard_names == list(names)
+@pytest.mark.parametrize(("restarted_at", "is_known"), [(90, False), (60, True)])
+def test_nobody_is_silent_just_after_a_restart(restarted_at, is_known):
+    reports = [ReportedPosition(f"replica-00{n}", 20, (0, 2, 3 * n + 1)) for n in range(3)]
+    trust = assess_at_100_s(reports, [20] * 3, shard_synced_s=[], restarted_at=restarted_at)
+    assert set(trust.states) == {Freshness.STALE}
+    assert trust.roster.is_complete == bool(trust.cut_off_tiles) == (not trust.can_save) == is_known
 
 
 def test_mission_time_continues_at_its_speed_while_the_node_is_paused(monkeypatch):
@@ -121,17 +103,11 @@ def test_mission_time_continues_at_its_speed_while_the_node_is_paused(monkeypatc
     assert clock.get_time() == 20
 
 
-def test_tile_mapped_from_below_is_not_current_until_its_floor_is_heard():
-    trust = assess_at_100_s([create_report(95, 0), create_report(95, 1)])
-    assert (trust.cut_off_floors, trust.unheard_floors) == ({}, [2])
-    assert trust.states == [Freshness.CURRENT] * 8 + [Freshness.STALE] * 4
-
-
-@pytest.mark.parametrize(("joined_s", "expected"), [(90, True), (10, False)])
-def test_lone_replica_cannot_save_once_the_launch_is_over(joined_s, expected):
+@pytest.mark.parametrize("count", [1, 2])
+def test_lone_replica_cannot_save(count):
     names = ("replica-001", "replica-002", "replica-003")
-    reports = [ReportedPosition(names[0], 95, (0, 2, 1))]
-    assert assess_at_100_s(reports, names=names, joined_s=joined_s).can_save == expected
+    reports = [ReportedPosition(name, 95, (0, 2, 1)) for name in names[:count]]
+    assert assess_at_100_s(reports, names=names).can_save == (count == 2)
 
 
 def test_floor_with_a_silent_shard_is_stalled_only_while_its_drones_answer():

@@ -4,10 +4,11 @@ import pytest
 from msgspec.structs import replace
 from playwright.sync_api import expect
 
-from testbed.viewer.freshness import format_dropout, list_trusted_tiles, read_status
+from testbed.viewer.freshness import read_status
 from testbed.viewer.status_overrides import override_status
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.nodes.feed_messages import FeedViews
+from tilemesh.nodes.replica.observations import ObservationTable
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import TABLET_ID
 
@@ -21,22 +22,8 @@ def test_floor_behind_a_hovering_relay_is_heard(start_swarm):
     assert read_status(swarm)["unheard_floors"] == []
 
 
-def test_floor_stays_untrusted_through_a_wipe_while_its_scouts_are_out_of_range(start_swarm):
-    swarm = start_swarm("building.floors=1", format_dropout(4))
-    swarm.run_for(40)
-    swarm.restart_node(TABLET_ID, wipes_disk=True)
-    swarm.run_for(40)
-    assert not list_trusted_tiles(swarm)
-
-
-def test_tiles_that_only_a_silent_scout_has_seen_are_untrusted(start_swarm):
-    swarm = start_swarm(
-        "building.floors=1", "building.width_m=96", "duration_s=60", format_dropout(2)
-    )
-    swarm.run_for(90)
-    unmapped_tiles = list_trusted_tiles(swarm) - swarm.read_tiles().keys()
-    swarm.drain()
-    assert not unmapped_tiles & swarm.read_tiles().keys()
+def shift(times, skew_s):
+    return tuple(t and t + skew_s for t in times)
 
 
 UNDETECTED_SKEW = pytest.mark.xfail(
@@ -53,8 +40,11 @@ def test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe(start_swarm
     handle_batch = tablet._handle_batch
 
     def handle_shifted_batch(now, batch: FeedViews):
-        metadata = tuple(replace(m, observed_s=m.observed_s + skew_s) for m in batch.metadata)
-        handle_batch(now, replace(batch, metadata=metadata))
+        metadata = tuple(
+            replace(m, evidence_at=m.evidence_at + skew_s, observed_at=shift(m.observed_at, skew_s))
+            for m in batch.metadata
+        )
+        handle_batch(now, replace(batch, metadata=metadata, observations=()))
 
     tablet._handle_batch = handle_shifted_batch
     swarm.run_for(20)
@@ -66,6 +56,13 @@ def test_lead_of_a_fast_clock_outlasts_a_wipe(start_swarm, monkeypatch, skew_s):
     monkeypatch.setattr(
         "tilemesh.nodes.replica.feed.get_observation_time",
         lambda state: get_observation_time(state) + skew_s,
+    )
+    monkeypatch.setattr(
+        ObservationTable,
+        "compute_times",
+        lambda *arguments, compute=ObservationTable.compute_times: shift(
+            compute(*arguments), skew_s
+        ),
     )
     swarm = start_swarm()
     swarm.run_for(70)

@@ -6,9 +6,9 @@ from contextlib import closing
 import pytest
 import yaml
 
+from testbed.nodes.feeds import filter_feed
 from testbed.viewer.freshness import read_status, restart_out_of_range, send_request
 from testbed.viewer.markers import MarkerSwarm
-from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.disk import copy_database
 from tilemesh.viewer.exports import export_map
@@ -137,19 +137,13 @@ def test_old_disk_out_of_range_serves_no_version(start_swarm, tmp_path, restarts
 
 
 def test_tiles_of_the_shards_in_reach_are_served(start_swarm):
-    def accept_delivery(envelope):
-        message = envelope.message
-        if isinstance(message, FeedViews):
-            return tile_shards[message.views[0].tile] != 0
-        return not (isinstance(message, FeedStatus) and message.shard == 0)
-
     swarm = start_swarm(
         "duration_s=120", "swarm.drones=12", "swarm.replicas=8", "building.floors=4"
     )
     tile_shards = swarm.placement.tile_shards
     swarm.run_for(25)
-    swarm.accept_delivery = accept_delivery
     swarm.restart_node(TABLET_ID, wipes_disk=True)
+    filter_feed(swarm, lambda message: message.shard != 0)
     swarm.run_for(50)
     shard_tiles = {shard: tile for tile, shard in enumerate(tile_shards)}
     assert len(shard_tiles) > 1

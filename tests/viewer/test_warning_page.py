@@ -17,12 +17,13 @@ def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_p
     status, notices = override_status(tablet), tablet.page.locator("#notices")
     status.update(
         can_save=False,
+        is_roster_complete=True,
         cut_off_floors=[1],
         stalled_floors=[1],
         cut_off_since_s=50,
         drones=[{**drone, "is_impaired": drone["is_replica"]} for drone in status["drones"]],
         priority_region={"floor": 0, "minimum": [1, 1], "maximum": [3, 3], "tiles": [0], "t": 10},
-        priority_visit_s=20,
+        priority_visit_s=5,
         tile_observed_s=[0] * len(status["tile_observed_s"]),
     )
     expect(notices).to_contain_text("No updates: floor 1.")
@@ -31,7 +32,7 @@ def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_p
     expect(tablet.page.locator("#floor-1")).to_contain_text("STALE")
     panel = tablet.page.locator("#tool-panel")
     tablet.tap_position((2, 2))
-    expect(panel).to_contain_text("Scout nearbyUnknown")
+    expect(panel).to_contain_text("ObservedUnknown")
     tablet.press_button("Priority")
     expect(panel).to_contain_text("Nothing that a scout sees there can be saved.")
     tablet.page.tap("#roster-summary")

@@ -1,13 +1,139 @@
-"""Messages of the tablet's feed, which replicas push under a subscription per shard."""
+"""Messages of the feed, in which each shard's leader pushes views to each tablet.
 
+A tablet's beacons carry its `Announcement`. A leader that hears a new nonce confirms its log index
+with its members, and then tags all that it sends with that nonce. Whatever an earlier boot has
+shown was committed before the nonce existed, so no tagged view is older than that.
+"""
+
+import math
+import struct
+import zlib
 from collections.abc import Iterable
-from enum import IntFlag
-from typing import Annotated, Final
+from enum import IntEnum
+from typing import Annotated, Final, NamedTuple
 
 import msgspec
 
+from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
-from tilemesh.protocol.mission import MissionPlan
+
+_ANNOUNCEMENT: Final = struct.Struct(">IH")
+_CREDIT_BITS: Final = 6
+_MAX_CREDIT_CODE: Final = 2**_CREDIT_BITS - 1
+_PACKET_OVERHEAD_BYTES: Final = 100
+_VIEW_HEADER_BYTES: Final = 14
+_OBSERVATION_BYTES: Final = 4
+
+
+class FeedPriority(IntEnum):
+    """Also a batch's priority in the mesh."""
+
+    REFINEMENT = 0
+    GEOMETRY = 2
+    PRIORITY_REGION = 3
+
+
+class Credit(NamedTuple):
+    """What a tablet allows each shard to send to it."""
+
+    bytes_per_s: float
+    priority_bytes_per_s: float
+    """For the tiles of the priority region, in addition."""
+    accepts_refinements: bool
+    """False while new geometry needs the tablet's radio."""
+    has_permit: bool
+    """The map has stopped growing; see `appearance_permit`."""
+
+
+class Announcement(NamedTuple):
+    nonce: int
+    """32 random bits, which the tablet draws at each boot and after each pause."""
+    credit: Credit
+
+    def encode(self) -> bytes:
+        """Each rate is rounded to a power of the square root of 2."""
+        bits = 2 * self.credit.accepts_refinements + self.credit.has_permit
+        for rate in self.credit[:2]:
+            code = min(round(2 * math.log2(max(rate, 1))), _MAX_CREDIT_CODE)
+            bits = bits << _CREDIT_BITS | code
+        return _ANNOUNCEMENT.pack(self.nonce, bits)
+
+
+def read_announcement(mesh: Mesh, tablet_id: int) -> Announcement | None:
+    """Return the newest one that has arrived. It may be of an earlier boot."""
+    payload = mesh.get_announcement(tablet_id)
+    if payload is None or len(payload) != _ANNOUNCEMENT.size:
+        return None
+    nonce, bits = _ANNOUNCEMENT.unpack(payload)
+    bits, priority_code = divmod(bits, 2**_CREDIT_BITS)
+    flags, code = divmod(bits, 2**_CREDIT_BITS)
+    credit = Credit(2 ** (code / 2), 2 ** (priority_code / 2), bool(flags & 2), bool(flags & 1))
+    return Announcement(nonce, credit)
+
+
+class SessionId(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """One leader's feed of one shard to one boot of a tablet. A later one compares higher."""
+
+    term: Unsigned
+    number: Unsigned
+    """Counts the nonces that the leader has heard."""
+
+
+class ViewMetadata(msgspec.Struct, frozen=True, array_like=True):
+    """What a tile's state says about its evidence, which a view omits."""
+
+    evidence_at: Unsigned
+    """The mission time of the newest evidence on its observer's clock; 0 if unknown."""
+    observed_at: tuple[Unsigned, ...]
+    """For each storey of the tile; see `tile_blocks.compute_observation_times`."""
+    radius_code: Annotated[int, msgspec.Meta(ge=0, le=255)]
+    """See `PoseError`."""
+
+
+class Observation(msgspec.Struct, frozen=True, array_like=True):
+    """Scouts have seen `tile` again, and found it as in `version`, which was sent in full."""
+
+    tile: Unsigned
+    version: Unsigned
+    observed_at: tuple[Unsigned, ...]
+    """As in `ViewMetadata`."""
+
+
+class FeedViews(Message, frozen=True, tag=18):
+    """A batch of views of one shard's tiles."""
+
+    nonce: Unsigned
+    shard: Unsigned
+    session_id: SessionId
+    sequence: Unsigned
+    """Counts the session's batches from 1."""
+    index: Unsigned
+    """The shard's applied log index when the views were built."""
+    is_refinement: bool
+    views: tuple[CodedView, ...]
+    metadata: tuple[ViewMetadata, ...] = ()
+    """One for each of `views`."""
+    observations: tuple[Observation, ...] = ()
+
+
+class FeedStatus(Message, frozen=True, tag=19):
+    """From a leader that can commit. Most travel in a `PositionReport`."""
+
+    nonce: Unsigned
+    shard: Unsigned
+    session_id: SessionId
+    first_sequence: Unsigned
+    next_sequence: Unsigned
+    """A tablet that has stored the batches from `first_sequence` up to this one lacks only what is
+    pending. Batch 0 is never sent: it stands for what the shard held before the session."""
+    pending_count: Unsigned
+    """Tiles whose latest version has not been sent at full quality."""
+    outdated_mask: bytes
+    """Little-endian bit set over the shard's tiles: those that may have unsent new geometry."""
+    priority_checksum: Unsigned = 0
+    """Of the priority tiles that the leader knows; see `compute_priority_checksum`."""
+    is_withholding: bool = False
+    """The shard commits, but acknowledges nothing until its copies are spread over floors."""
 
 
 class StoredVersion(msgspec.Struct, frozen=True, array_like=True):
@@ -18,135 +144,50 @@ class StoredVersion(msgspec.Struct, frozen=True, array_like=True):
     quality: Quality
 
 
-class Subscribe(Message, frozen=True, tag=16):
-    """Starts the feed of `shard`, replacing any subscription with another `epoch`."""
+class FeedRequest(Message, frozen=True, tag=106):
+    """What a tablet holds and prefers of the shard's tiles from `first_tile` to `last_tile`.
 
+    It is idempotent. A late one only makes views travel again, since a boot's versions never fall.
+    """
+
+    nonce: Unsigned
     shard: Unsigned
-    epoch: Unsigned
-    min_index: Unsigned
-    """The member serves no state older than this log index."""
+    session_id: SessionId
+    lost_sequence: Unsigned
+    """The batches up to this one have arrived only as far as `stored_versions` says."""
+    first_tile: Unsigned
+    last_tile: Unsigned
     stored_versions: tuple[StoredVersion, ...]
     priority_tiles: tuple[Unsigned, ...]
-    is_resyncing: bool = False
+    is_resyncing: bool
     """The tablet has restarted, so every version that it lacks counts as new geometry."""
 
 
-class FeedAck(Message, frozen=True, tag=17):
-    """Acknowledges views and renews the subscription."""
+class Sighting(msgspec.Struct, frozen=True, array_like=True):
+    """The scout has seen nothing in `tile` that `version` lacks or contradicts."""
 
-    shard: Unsigned
-    epoch: Unsigned
-    sequences: tuple[Unsigned, ...]
-    """The batches whose views the tablet has stored, except as `stored_versions` says."""
-    stored_versions: tuple[StoredVersion, ...]
-    accepts_refinements: bool
-    """False while new geometry needs most of the tablet's radio."""
-    requests_status: bool
-    is_resyncing: bool = False
+    tile: Unsigned
+    version: Unsigned
+    blocks: tuple[tuple[Unsigned, Unsigned], ...]
+    """Bit sets of the blocks in which it has seen surface, each with the time since which it has;
+    see `tile_blocks`."""
 
 
-class ViewMetadata(msgspec.Struct, frozen=True, array_like=True):
-    """What a tile's state says about its evidence, which a view omits."""
+class Sightings(Message, frozen=True, tag=107):
+    """From a scout to a shard's leader. It is advisory: without it, the tiles only look older."""
 
-    observed_s: Unsigned
-    """The mission time of the newest evidence on its observer's clock; 0 if unknown."""
-    radius_code: Annotated[int, msgspec.Meta(ge=0, le=255)]
-    is_drifting: bool
-    """See `PoseError`."""
+    items: tuple[Sighting, ...]
 
 
-class FeedViews(Message, frozen=True, tag=18):
-    """A batch of views of one shard's tiles."""
-
-    sequence: Unsigned
-    index: Unsigned
-    """The shard's applied log index when the views were built."""
-    is_refinement: bool
-    views: tuple[CodedView, ...]
-    metadata: tuple[ViewMetadata, ...] = ()
-    """One for each of `views`."""
+def compute_priority_checksum(tiles: Iterable[int]) -> int:
+    """Return 0 for no tiles, which costs one bit in a status."""
+    return zlib.crc32(msgspec.msgpack.encode(tiles)) if (tiles := sorted(tiles)) else 0
 
 
-class FeedStatus(Message, frozen=True, tag=19):
-    shard: Unsigned
-    epoch: Unsigned
-    """0 if the sender has no subscription. With `is_connected`, a leader asks for one."""
-    is_connected: bool
-    """The sender is caught up and in contact with a majority of the shard."""
-    pending_count: Unsigned
-    """Tiles whose latest version the tablet does not hold at full quality."""
-    outdated_mask: bytes
-    """Little-endian bit set over the shard's tiles: those that may have unsent new geometry."""
-    unacknowledged_sequences: tuple[Unsigned, ...] = ()
-    """The batches of new geometry that may be in transit or lost."""
-    unacknowledged_mask: bytes = b""
-    """Their tiles, coded like `outdated_mask`."""
+def estimate_batch_bytes(views: Iterable[CodedView], observation_count: int = 0) -> int:
+    """Return what a batch costs of a `Credit`."""
+    view_bytes = sum(_VIEW_HEADER_BYTES + len(view.data) for view in views)
+    return _PACKET_OVERHEAD_BYTES + view_bytes + _OBSERVATION_BYTES * observation_count
 
 
-class DroneFlag(IntFlag):
-    """Added to the code of a `FlightReport`, which keeps its single byte without them."""
-
-    IMPAIRED = 128
-    """A replica cannot write its disk, or a flying scout has no usable frames."""
-    CARRIED = 256
-    """A relay has changed its floor since it heard the drone, or forwarded this in transit."""
-    URGENT = 512
-    """A scout on a task has just reached this floor, so its gateway reports at once."""
-    POSE_UNVERIFIED = 1024
-    POSE_LOST = 2048
-    """A scout's `PoseState`, unless it is verified."""
-
-
-class DroneState(Message, frozen=True, tag=21):
-    """A scout's report to its gateway: its position in `POSITION_UNIT_M`, and its flight."""
-
-    x: int
-    y: int
-    z: int
-    flight_code: Unsigned
-    backlog_box: tuple[Unsigned, Unsigned] | None = None
-    """The corner tiles of a box around the evidence that it is late in saving."""
-
-
-class PositionReport(msgspec.Struct, frozen=True, array_like=True):
-    """The positions of a relay and of the drones that it has heard since its last report."""
-
-    positions: tuple[tuple[Unsigned, Unsigned, int, int, int, Unsigned], ...]
-    """Node id, seconds since the relay heard that node, x, y, z in `POSITION_UNIT_M`, and the
-    code of its `FlightReport` with any `DroneFlag`."""
-    backlog_boxes: tuple[tuple[Unsigned, tuple[Unsigned, Unsigned]], ...] = ()
-    """Node id and `DroneState.backlog_box` of each of those drones that has one."""
-
-
-class PositionBatch(Message, frozen=True, tag=20):
-    """A relay's message to its uplink."""
-
-    reports: tuple[tuple[Unsigned, Unsigned, PositionReport], ...]
-    """The relay that made each report, and how long relays have held it, in `REPORT_AGE_UNIT_S`."""
-
-
-def compute_window_bytes(plan: MissionPlan, shard_count: int) -> float:
-    """Return the bytes of one priority that a shard's feed may have unacknowledged."""
-    return _IN_FLIGHT_S * plan.radio.bytes_per_s / shard_count
-
-
-def count_view_bytes(views: Iterable[CodedView]) -> int:
-    return sum(_VIEW_HEADER_BYTES + len(view.data) for view in views)
-
-
-MAX_ACK_DELAY_S: Final = 8.0
-STATUS_INTERVAL_S: Final = 11.0
-_IN_FLIGHT_S: Final = 4.0
-"""The windows of all shards add up to this much of the tablet's bit rate."""
-_VIEW_HEADER_BYTES: Final = 12
-"""The typical size of a `CodedView` without its data."""
-POSITION_UNIT_M: Final = 0.5
-REPORT_AGE_UNIT_S: Final = 0.1
-FEED_MESSAGE_TYPES: Final = (
-    Subscribe,
-    FeedAck,
-    FeedViews,
-    FeedStatus,
-    DroneState,
-    PositionBatch,
-)
+FEED_MESSAGE_TYPES: Final = (FeedViews, FeedStatus, FeedRequest, Sightings)

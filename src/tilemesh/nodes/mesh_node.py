@@ -11,13 +11,13 @@ import msgspec
 
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.appearance_permit import AppearancePermit, broadcast_permit
 from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
 from tilemesh.nodes.point_exchange import PointOffer
+from tilemesh.nodes.position_messages import POSITION_MESSAGE_TYPES
 from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
@@ -35,8 +35,8 @@ _DECODER: Final = msgspec.msgpack.Decoder(
         operator.or_,
         (
             *MESSAGE_TYPES,
-            AppearancePermit,
             *FEED_MESSAGE_TYPES,
+            *POSITION_MESSAGE_TYPES,
             *REVALIDATION_MESSAGE_TYPES,
             Coverage,
             PointOffer,
@@ -122,8 +122,6 @@ class MeshNode(ABC):
                 self._malformed_message_count += 1
             else:
                 self._handle_message(now, source, message)
-                if isinstance(message, AppearancePermit) and not message.is_broadcast:
-                    broadcast_permit(self._mesh, now)
 
     def handle_send_report(self, now: float, report: SendReport) -> None:
         self._mesh.handle_send_report(now, report)

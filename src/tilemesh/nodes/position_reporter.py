@@ -1,20 +1,20 @@
-"""Reports each drone's position to the tablet, which takes a report as its sign of life.
+"""Reports each drone's position to each tablet, which takes a report as its sign of life.
 
-A scout reports to its gateway. A relay reports itself and its scouts to its uplink, together with
-the reports that it has received from other relays. The farther a relay is from the tablet, the
-earlier in each interval it sends, so one packet per relay carries them all. Reports that miss that
-time, as with a wrong clock, are forwarded by themselves.
+A scout reports to its gateway. A relay reports itself, its scouts and the shards that it leads to
+its uplink, together with the reports that it has received from other relays. The farther a relay
+is from a tablet, the earlier in each interval it sends, so one packet per relay carries them all.
+Reports that miss that time, as with a wrong clock, are forwarded by themselves.
 """
 
 import math
 from collections.abc import Callable
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Final
-
-from msgspec.structs import replace
 
 from tilemesh.network.packets import MAX_PRIORITY
 from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S
-from tilemesh.nodes.feed_messages import (
+from tilemesh.nodes.feed_messages import FeedStatus
+from tilemesh.nodes.position_messages import (
     POSITION_UNIT_M,
     REPORT_AGE_UNIT_S,
     DroneFlag,
@@ -23,9 +23,8 @@ from tilemesh.nodes.feed_messages import (
     PositionReport,
 )
 from tilemesh.protocol.flight_report import encode_flight_report
-from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import FlightPhase, TrafficClass
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
 
 if TYPE_CHECKING:
@@ -35,27 +34,24 @@ _TICK_S: Final = 1.0
 _MIN_REPORT_INTERVAL_S: Final = 5.0
 _SCOUT_INTERVAL_S: Final = KEEP_ALIVE_INTERVAL_S - 0.5
 _ATTACHMENT_TIMEOUT_S: Final = 9.0
-_TASK_LIFETIME_S: Final = 20.0
-_URGENT_REPORT_COUNT: Final = 2
-"""The tablet takes this many positions in a row as proof of contact with a floor."""
 _OUTAGE_S: Final = 8.0
-"""Without a route for this long, and the time to notice that, a scout may count as silent."""
+"""After this long without a route, a scout's floor may count as cut off."""
+_PROOF_COUNT: Final = 2
+"""A tablet takes this many positions in a row as proof of contact with a floor."""
 _HOP_S: Final = 0.2
 """A relay sends this much earlier for each good hop between it and the tablet."""
 _MAX_HOLD_S: Final = 1.0
-_HOVER_RADIUS_M: Final = 5.0
-"""A flying relay hovers once it has stayed this near, on one floor, for a silence timeout."""
 _FULL_BATCH_ENTRY_COUNT: Final = 64
 _ENTRY_BYTES: Final = 250
 _BYTES_PER_DRONE: Final = 10
-_RADIO_SHARE: Final = 0.03
-"""The reports of all relays together take at most this share of the tablet's bit rate."""
+_RADIO_FRACTION: Final = 0.03
+"""The positions of all drones together take at most this fraction of a tablet's bit rate."""
 _TIMEOUT_MARGIN_S: Final = 8.0
 """Covers a report's wait at its gateway and its transit."""
 
 
 def compute_report_interval(plan: MissionPlan) -> float:
-    budget_bytes_per_s = _RADIO_SHARE * plan.radio.bytes_per_s
+    budget_bytes_per_s = _RADIO_FRACTION * plan.radio.bytes_per_s
     return max(_MIN_REPORT_INTERVAL_S, plan.drone_count * _BYTES_PER_DRONE / budget_bytes_per_s)
 
 
@@ -64,9 +60,21 @@ def compute_silence_timeout(plan: MissionPlan) -> float:
     return 2 * compute_report_interval(plan) + _TIMEOUT_MARGIN_S
 
 
-def _flag_as_carried(report: PositionReport) -> PositionReport:
-    positions = tuple((*entry[:5], entry[5] | DroneFlag.CARRIED) for entry in report.positions)
-    return PositionReport(positions, report.backlog_boxes)
+@dataclass(slots=True)
+class _Tree:
+    """A relay's part in the collection of one tablet's reports."""
+
+    tablet_id: int
+    report_at: float
+    unreported_ids: set[int] = field(default_factory=set)
+    """The attached scouts whose last state is in no report yet."""
+    reports: list[tuple[int, float, PositionReport]] = field(default_factory=list)
+    """To be sent to the uplink: each with its relay, and when that relay made it."""
+    entry_count: int = 0
+
+    def add_report(self, relay: int, created_at: float, report: PositionReport) -> None:
+        self.reports.append((relay, created_at, report))
+        self.entry_count += 1 + len(report.positions) + len(report.statuses)
 
 
 class PositionReporter:
@@ -75,53 +83,43 @@ class PositionReporter:
     def __init__(self, context: "NodeContext", now: float) -> None:
         self._context, self._mesh = context, context.mesh
         self._interval_s = compute_report_interval(context.plan)
-        self._scouts: dict[int, tuple[float, int, DroneState]] = {}
-        """By attached scout: the time and this relay's floor at its last state, and that state."""
-        self.is_impaired: Callable[[float], bool] = lambda _: False
-        self.find_backlog_box: Callable[[float], tuple[int, int] | None] = lambda _: None
-        """The node's role sets these two, which take the mission time."""
-        self._reports: list[tuple[int, float, PositionReport]] = []
-        """To be sent to the uplink: each with its relay, and when that relay made it."""
-        self._entry_count = 0
-        self._reported_s = self._task_s = -math.inf
-        self._task_floor = self._urgent_count = 0
-        self._routed_s = math.inf
-        """When this scout last had a route to the tablet; infinite before its first."""
-        self._hover_start: tuple[float, Vector] | None = None
-        """When and where this relay last took off, changed floors or left `_HOVER_RADIUS_M`."""
-        self._report_s = self.deadline_s = now
+        self._scouts: dict[int, tuple[float, DroneState]] = {}
+        """By attached scout, its last state and the time of its arrival."""
+        self.is_impaired: Callable[[float], bool] = lambda now: False
+        self.list_statuses: Callable[[float, int], tuple[FeedStatus, ...]] = lambda now, tablet: ()
+        """The node's role sets these two."""
+        self._trees = {tablet_id: _Tree(tablet_id, now) for tablet_id in context.plan.tablet_ids}
+        self._state_sent_at = -math.inf
+        self._routed_at = math.inf
+        """When this scout last had a route to a tablet; infinite before its first."""
+        self._proof_count = 0
+        """The states that it has yet to send at short intervals, after an outage."""
+        self.deadline_s = now
 
     @property
     def nbytes(self) -> int:
-        return _ENTRY_BYTES * (len(self._scouts) + self._entry_count)
+        entry_count = sum(tree.entry_count for tree in self._trees.values())
+        return _ENTRY_BYTES * (len(self._scouts) + entry_count)
 
     def count_attached_scouts(self) -> int:
         return len(self._scouts)
 
-    def record_task(self, now: float) -> None:
-        """The tablet may have sent this scout to learn whether a silent floor has contact."""
-        if now - self._task_s >= _TASK_LIFETIME_S:
-            self._task_floor = self._get_floor()
-        self._task_s = self.deadline_s = now
-
     def handle_message(self, now: float, source: int, message: DroneState | PositionBatch) -> None:
         if isinstance(message, PositionBatch):
-            self._update_hover_start(now)
-            is_in_transit = self._is_in_transit(now)
-            for relay, age, report in message.reports:
-                if age * REPORT_AGE_UNIT_S < self._interval_s + _TIMEOUT_MARGIN_S:
-                    forwarded = _flag_as_carried(report) if is_in_transit else report
-                    self._add_report(relay, now - age * REPORT_AGE_UNIT_S, forwarded)
-            if self._entry_count >= _FULL_BATCH_ENTRY_COUNT:
-                self._send_reports(now)
-            elif self._report_s - now > _MAX_HOLD_S:
-                self.deadline_s = min(self.deadline_s, now + _HOP_S)
+            if tree := self._trees.get(message.tablet_id):
+                self._forward_batch(now, tree, message)
         # A state that was rerouted after its link broke is old, and its sender has moved on.
         elif now - self._mesh.get_last_heard(source) < KEEP_ALIVE_INTERVAL_S:
-            # This may end a floor's silence.
-            if not self._scouts or message.flight_code & DroneFlag.URGENT:
-                self._report_s = self.deadline_s = now
-            self._scouts[source] = now, self._get_floor(), message
+            is_proof = source in self._scouts and now - self._scouts[source][0] < 2 * _TICK_S
+            if is_proof or not self._scouts:  # This may end a floor's silence.
+                self.deadline_s = now
+                for tree in self._trees.values():
+                    if is_proof:
+                        self._add_own_report(now, tree)
+                    tree.report_at = now
+            self._scouts[source] = now, message
+            for tree in self._trees.values():
+                tree.unreported_ids.add(source)
 
     def poll(self, now: float) -> None:
         self._context.platform.track_position(now)
@@ -132,101 +130,83 @@ class PositionReporter:
             for scout, entry in self._scouts.items()
             if now - entry[0] < _ATTACHMENT_TIMEOUT_S
         }
-        if self._hover_start:
-            self._update_hover_start(now)
-        has_task = now - self._task_s < _TASK_LIFETIME_S and not self._is_relay()
-        if has_task and (floor := self._get_floor()) != self._task_floor:
-            self._task_floor, self._urgent_count = floor, _URGENT_REPORT_COUNT
-        is_cut_off = not self._is_relay() and not self._check_route(now)
-        if now >= self._report_s or (self._urgent_count and not self._is_relay()):
-            self._report_s = now + _TICK_S
-            if not self._is_relay():
+        is_relay = self._is_relay()
+        self._routed_at = now if is_relay else self._routed_at
+        for tree in self._trees.values():
+            if is_relay and now >= tree.report_at:
+                self._add_own_report(now, tree)
+            self._send_reports(now, tree)
+        if is_relay:
+            self.deadline_s = min(tree.report_at for tree in self._trees.values())
+        else:
+            has_route = self._check_route(now)
+            self.deadline_s = now + _TICK_S
+            if self._proof_count or now - self._state_sent_at >= _SCOUT_INTERVAL_S - _TICK_S / 2:
                 self.report_to_gateway(now)
-            elif (cost := self._mesh.estimate_cost(TABLET_ID)) < math.inf:
-                self._report_scouts(now)
-                earliest_s = now + _MAX_HOLD_S
-                self._report_s = earliest_s + (-cost * _HOP_S - earliest_s) % self._interval_s
-        self._send_reports(now)
-        is_ticking = has_task or is_cut_off or self._urgent_count
-        self.deadline_s = min(self._report_s, now + _TICK_S) if is_ticking else self._report_s
+            if not has_route:
+                self.deadline_s = now + _TICK_S
 
     def report_to_gateway(self, now: float) -> None:
         """Report unless it was just done. Gossip that is sent now shares the packet."""
         gateway = self._mesh.get_gateway()
-        min_interval_s = _TICK_S if self._urgent_count else 0.6 * _SCOUT_INTERVAL_S
-        if gateway is not None and now - self._reported_s >= min_interval_s:
+        min_interval_s = _TICK_S if self._proof_count else 0.6 * _SCOUT_INTERVAL_S
+        if gateway is not None and now - self._state_sent_at >= min_interval_s:
             state = self._read_state(now)
-            if self._urgent_count:
-                self._urgent_count -= 1
-                state = replace(state, flight_code=state.flight_code | DroneFlag.URGENT)
             self._context.send_message(now, gateway, state, TrafficClass.CONTROL, key="state")
-            self._reported_s = now
-            self._report_s = self.deadline_s = now + _SCOUT_INTERVAL_S
+            self._check_route(now)
+            self._state_sent_at, self._proof_count = now, max(0, self._proof_count - 1)
+            self.deadline_s = now + (_TICK_S if self._proof_count else _SCOUT_INTERVAL_S)
 
     def _check_route(self, now: float) -> bool:
-        """Return whether the tablet is reachable. After an outage, prove it for this floor."""
-        gateway = self._mesh.get_gateway()
-        if gateway is None or self._mesh.estimate_cost(TABLET_ID) == math.inf:
+        """Return whether this scout can reach a tablet. After an outage, it must prove that."""
+        if self._mesh.get_gateway() is None or not any(map(self._mesh.may_reach, self._trees)):
             return False
-        if now - self._routed_s > _OUTAGE_S:
-            relay = self._mesh.get_relay(gateway)
-            if relay and self._context.plan.get_floor(relay.position[2]) != self._get_floor():
-                self._urgent_count = _URGENT_REPORT_COUNT
-        self._routed_s = now
+        if now - self._routed_at > _OUTAGE_S:
+            self._proof_count = _PROOF_COUNT
+        self._routed_at = now
         return True
 
     def _is_relay(self) -> bool:
         """A replica routes, and so has no gateway, also while it offers no routes."""
-        return self._mesh.is_relaying() or self._context.node_id <= self._context.plan.replica_count
+        return self._mesh.is_relaying() or self._context.node_id in self._context.plan.replica_ids
 
-    def _update_hover_start(self, now: float) -> None:
-        platform, start = self._context.platform, self._hover_start
-        if platform.get_flight_state().phase is not FlightPhase.FLYING:
-            self._hover_start = None
-        elif (
-            start is None
-            or math.dist(start[1], platform.get_position()) > _HOVER_RADIUS_M
-            or self._context.plan.get_floor(start[1][2]) != self._get_floor()
-        ):
-            self._hover_start = now, platform.get_position()
+    def _forward_batch(self, now: float, tree: _Tree, batch: PositionBatch) -> None:
+        for relay, age, report in batch.reports:
+            if age * REPORT_AGE_UNIT_S < self._interval_s + _TIMEOUT_MARGIN_S:
+                tree.add_report(relay, now - age * REPORT_AGE_UNIT_S, report)
+        if tree.entry_count >= _FULL_BATCH_ENTRY_COUNT:
+            self._send_reports(now, tree)
+        elif tree.report_at - now > _MAX_HOLD_S or not self._is_relay():
+            self.deadline_s = min(self.deadline_s, now + _HOP_S)
 
-    def _is_in_transit(self, now: float) -> bool:
-        start = self._hover_start
-        return start is not None and now - start[0] < compute_silence_timeout(self._context.plan)
+    def _add_own_report(self, now: float, tree: _Tree) -> None:
+        cost, node_id = self._mesh.estimate_cost(tree.tablet_id), self._context.node_id
+        if cost == math.inf:
+            tree.report_at = now + _TICK_S
+            return
+        states = {node_id: (now, self._read_state(now)), **self._scouts}
+        entries = tuple(
+            (drone, round(now - received_at), state.x, state.y, state.z, state.flight_code)
+            for drone, (received_at, state) in states.items()
+            if drone == node_id or drone in tree.unreported_ids
+        )
+        statuses = self.list_statuses(now, tree.tablet_id)
+        tree.add_report(node_id, now, PositionReport(entries, statuses))
+        tree.unreported_ids, earliest_at = set(), now + _MAX_HOLD_S
+        tree.report_at = earliest_at + (-cost * _HOP_S - earliest_at) % self._interval_s
 
-    def _report_scouts(self, now: float) -> None:
-        node_id, floor = self._context.node_id, self._get_floor()
-        states = {node_id: (now, floor, self._read_state(now)), **self._scouts}
-        entries, boxes = [], []
-        for drone, (heard_s, heard_floor, state) in states.items():
-            if heard_s > self._reported_s:
-                code = state.flight_code | DroneFlag.CARRIED * (heard_floor != floor)
-                entries.append((drone, round(now - heard_s), state.x, state.y, state.z, code))
-                if state.backlog_box:
-                    boxes.append((drone, state.backlog_box))
-        self._add_report(node_id, now, PositionReport(tuple(entries), tuple(boxes)))
-        self._reported_s = now
-
-    def _add_report(self, relay: int, created_s: float, report: PositionReport) -> None:
-        self._reports.append((relay, created_s, report))
-        self._entry_count += 1 + len(report.positions)
-
-    def _send_reports(self, now: float) -> None:
+    def _send_reports(self, now: float, tree: _Tree) -> None:
         """Reports that cannot be sent are dropped, since newer ones follow."""
-        if self._reports and (uplink := self._mesh.get_uplink()):
-            batch = PositionBatch(
-                tuple(
-                    (relay, round((now - created_s) / REPORT_AGE_UNIT_S), report)
-                    for relay, created_s, report in self._reports
-                )
+        if tree.reports and (uplink := self._mesh.get_uplink(tree.tablet_id)):
+            reports = tuple(
+                (relay, round((now - created_at) / REPORT_AGE_UNIT_S), report)
+                for relay, created_at, report in tree.reports
             )
+            batch = PositionBatch(reports, tree.tablet_id)
             self._context.send_message(
                 now, uplink.node_id, batch, TrafficClass.CONTROL, priority=MAX_PRIORITY
             )
-        self._reports, self._entry_count = [], 0
-
-    def _get_floor(self) -> int:
-        return self._context.plan.get_floor(self._context.platform.get_position()[2])
+        tree.reports, tree.entry_count = [], 0
 
     def _read_state(self, now: float) -> DroneState:
         platform, get_floor = self._context.platform, self._context.plan.get_floor
@@ -239,4 +219,4 @@ class PositionReporter:
         if self._context.node_id in self._context.plan.scout_ids:
             code |= DroneFlag.POSE_UNVERIFIED * (platform.pose_state is PoseState.UNVERIFIED)
             code |= DroneFlag.POSE_LOST * (platform.pose_state is PoseState.LOST)
-        return DroneState(x, y, z, code, self.find_backlog_box(now))
+        return DroneState(x, y, z, code)

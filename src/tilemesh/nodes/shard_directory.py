@@ -75,6 +75,12 @@ class ShardDirectory:
         route.min_index = max(route.min_index or 0, index)
         self.record_answer(shard)
 
+    def record_leader(self, shard: int, leader: int) -> None:
+        """Note that `leader` has reported unasked that it can commit."""
+        route = self.get_route(shard)
+        route.candidates = list(dict.fromkeys((leader, *route.candidates)))
+        self.record_answer(shard)
+
     def record_answer(self, shard: int) -> None:
         """Note that the target has served a request."""
         route = self.get_route(shard)

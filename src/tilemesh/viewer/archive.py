@@ -8,7 +8,7 @@ import math
 import sqlite3
 import threading
 from contextlib import closing, suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
@@ -34,8 +34,6 @@ class Snapshot:
     views: dict[int, StoredView]
     """The newest view of each mapped tile."""
     status: SwarmStatus | None
-    written_s: dict[int, float] = field(default_factory=dict)
-    """By tile, when its version first arrived. A later view of it only has more detail."""
     storage_failure: str | None = None
     """Why the live tablet cannot store what it receives, including its contacts."""
     is_fetching_markers: bool = False
@@ -76,11 +74,6 @@ class Snapshot:
         return view.sequence if view else 0
 
 
-def _get_content_key(view: StoredView) -> tuple[int, int]:
-    """A recovery gives the same content a version of another epoch."""
-    return remove_epoch(view.version), view.digest
-
-
 def find_tablet_directory(run_directory: Path) -> Path:
     """Raises ValueError unless `run_directory` holds a map that this release can decode."""
     directory = RunDirectory(run_directory)
@@ -114,7 +107,6 @@ class MapArchive:
         self._views: list[StoredView] = []
         self._newest_views: dict[int, StoredView] = {}
         """By tile, among the first `_applied_count` of `_views`. Replaced, never modified."""
-        self._written_s: dict[int, float] = {}
         self._applied_count = 0
         self._last_status: SwarmStatus | None = None
         self._is_superseded = False
@@ -153,7 +145,6 @@ class MapArchive:
                 min(at_s, end_s),
                 self._newest_views,
                 status,
-                self._written_s,
                 is_fetching_markers=bool(last_status and end_s < last_status.marker_deadline_s),
                 lacks_damaged_views=self._lacks_damaged_views(),
             )
@@ -225,13 +216,8 @@ class MapArchive:
 
     def _apply_views(self, view_count: int) -> None:
         if view_count < self._applied_count:
-            self._newest_views, self._written_s, self._applied_count = {}, {}, 0
+            self._newest_views, self._applied_count = {}, 0
         if added := self._views[self._applied_count : view_count]:
-            views, written_s = dict(self._newest_views), dict(self._written_s)
-            for view in filter(lambda view: view.version > 0, added):
-                held = views.get(view.tile)
-                if held is None or _get_content_key(view) != _get_content_key(held):
-                    written_s[view.tile] = view.t
-                views[view.tile] = view
-            self._newest_views, self._written_s = views, written_s
+            views = {view.tile: view for view in added if view.version > 0}
+            self._newest_views = self._newest_views | views
             self._applied_count = view_count

@@ -6,12 +6,9 @@ from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floors import Floor, list_layer_tiles
-from tilemesh.viewer.observation import (
-    OBSERVATION_TIMEOUT_S,
-    compute_floor_observation_time,
-)
+from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes
 from tilemesh.viewer.tablet_map import TabletMap
-from tilemesh.viewer.trust import Freshness, Trust
+from tilemesh.viewer.trust import Freshness, FreshnessReport
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
 _MAX_CHANGE_COUNT: Final = 3
@@ -71,19 +68,29 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     elif snapshot.has_stale_markers:
         warnings.append("Recent markers of other tablets may be missing.")
     if floor.index in trust.unheard_floors:
-        warnings.append("No drone has been heard from this floor: not reached yet, or cut off.")
+        restarted_at = snapshot.status and snapshot.status.restarted_at
+        ending = (
+            f" since the restart at {restarted_at:.0f} s"
+            if restarted_at
+            else ": not reached yet, or cut off"
+        )
+        warnings.append(f"No drone has been heard from this floor{ending}.")
     warnings += (_describe_change(tablet_map, snapshot, c) for c in changes[:_MAX_CHANGE_COUNT])
     if changes[_MAX_CHANGE_COUNT:]:
         warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
-    observed_s = compute_floor_observation_time(tablet_map, snapshot, floor)
+    observed_s = ObservationTimes(tablet_map.layout, snapshot).compute_floor_time(floor)
     if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
         warnings.append(
-            f"No scout has been near parts of this floor for {age_s:.0f} s. "
+            f"Parts of this floor have not been seen for {age_s:.0f} s. "
             "A collapse since then is not on this plan."
         )
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
-    if not failure and (silent_count := sum(not drone.is_recent for drone in drones)):
-        warnings.append(f"Silent drones on this floor: {silent_count} of {len(drones)}.")
+    silent_count = sum(not drone.is_recent for drone in drones)
+    if silent_count and trust.roster.is_complete and not failure:
+        warnings.append(
+            f"Silent drones on this floor: {silent_count} of {len(drones)}. "
+            "What they have not sent is not on this plan."
+        )
     if lost_count := sum(drone.is_lost for drone in drones):
         warnings.append(f"Scouts that have lost their position and are not mapping: {lost_count}.")
     uncertainty_m = compute_floor_uncertainty(tablet_map.grid, snapshot, floor)
@@ -109,17 +116,17 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
 
 def _describe_change(tablet_map: TabletMap, snapshot: Snapshot, change: Change) -> str:
     """Name the level if the floor has decks, since their sheets share the floor's warnings."""
-    level = ""
+    level, area = "", f"{change.area_m2:.{2 * (change.area_m2 < 1)}f}"
     if tablet_map.list_decks(snapshot, tablet_map.floors[change.floor]):
         level = f", level {tablet_map.select_change_level(snapshot, change).level_m:.1f} m"
     return (
-        f"Changed at {change.t:.0f} s: {change.area_m2:.0f} m² of {_CHANGE_TEXTS[change.kind]} at "
+        f"Changed at {change.t:.0f} s: {area} m² of {_CHANGE_TEXTS[change.kind]} at "
         f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
         f"y {change.minimum[1]:.0f} to {change.maximum[1]:.0f} m{level}."
     )
 
 
-def _list_swarm_warnings(trust: Trust) -> list[str]:
+def _list_swarm_warnings(trust: FreshnessReport) -> list[str]:
     warnings = []
     drones = [drone for drone in trust.roster.heard_drones if drone.is_recent]
     replicas = [drone for drone in drones if drone.is_replica]
@@ -129,6 +136,6 @@ def _list_swarm_warnings(trust: Trust) -> list[str]:
     scouts = [drone for drone in drones if not drone.is_relay]
     if scouts and all(scout.flight_s == 0 for scout in scouts):
         warnings.append("The scouts' batteries are spent. Later changes will not be mapped.")
-    elif scouts and all(scout.is_landed for scout in scouts) and Freshness.CURRENT in trust.states:
+    elif scouts and all(scout.is_landed for scout in scouts) and Freshness.RECEIVED in trust.states:
         warnings.append("The scouts have landed, so changes go unseen.")
     return warnings

@@ -21,16 +21,12 @@ class HeardDrone:
     """Mission time at which the drone was last heard, at `position`."""
     is_recent: bool
     """The drone is in contact. Otherwise it is silent."""
-    is_revisited: bool
-    """A scout has reported from near `position` since this drone fell silent."""
     is_lost: bool
     """Its pose is unverified, so it writes nothing."""
     is_replica: bool
     flight_s: float | None
     """The flight time that it has left, rounded down to 10 s. None if long or not reported."""
     is_landed: bool
-    is_confirmed: bool
-    """It was on `floor` at `t`, which proves radio contact with that floor."""
     is_impaired: bool
     """A replica cannot write its disk, or a flying scout has no usable frames."""
 
@@ -39,7 +35,9 @@ class HeardDrone:
 class Roster:
     heard_drones: list[HeardDrone]
     unheard_names: list[str]
-    """The drones that the tablet has never heard."""
+    """The drones of which the tablet has no record. A restart may have lost it."""
+    is_complete: bool
+    """The tablet has listened for a timeout since its start. Until then, nobody is silent."""
 
 
 def _get_flight_time(flight_code: int | None) -> float | None:
@@ -58,16 +56,19 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             find_floor_index(layout, report.position[2]),
             report.t,
             snapshot.t - report.t <= layout.silence_timeout_s,
-            report.is_revisited,
             report.pose_state is not PoseState.VERIFIED or report.name in lost_s,
             report.name.startswith("replica"),
             _get_flight_time(report.flight_code),
             report.flight_code is not None
             and not decode_flight_report(report.flight_code).is_flying,
-            report.is_confirmed,
             report.is_impaired,
         )
         for report in reports
     ]
     heard_names = {report.name for report in reports}
-    return Roster(heard_drones, [name for name in layout.drone_names if name not in heard_names])
+    listened_s = snapshot.t - (snapshot.status.restarted_at or 0) if snapshot.status else 0
+    return Roster(
+        heard_drones,
+        [name for name in layout.drone_names if name not in heard_names],
+        listened_s > layout.silence_timeout_s,
+    )

@@ -37,7 +37,7 @@ from tilemesh.viewer.routing import (
     load_route_kernels,
 )
 from tilemesh.viewer.tile_geometry import decode_tile
-from tilemesh.viewer.trust import Trust, assess_tiles
+from tilemesh.viewer.trust import FreshnessReport, assess_tiles
 from tilemesh.viewer.volume import Volume
 
 _CACHED_VIEWS_PER_TILE: Final = 3
@@ -70,7 +70,7 @@ class TabletMap:
         self._decks: dict[int, tuple[FloorPlan, object, list[Floor]]] = {}
         self._progress: dict[int, tuple[FloorPlan, Progress]] = {}
         self._interiors: dict[tuple[int, int], Interior] = {}
-        self._trust: tuple[Snapshot, Trust] | None = None
+        self._trust: tuple[Snapshot, FreshnessReport] | None = None
         self._planners: dict[tuple[BodySize, tuple[int, ...]], RoutePlanner] = {}
         self._planner_lock = threading.Lock()
         self._reachable_floors: tuple[list[int], list[int]] = [], []
@@ -89,7 +89,7 @@ class TabletMap:
                     f"{'xy'[axis]} = {value:g} m is outside the map ({low:g} to {high:g} m)"
                 )
 
-    def get_trust(self, snapshot: Snapshot) -> Trust:
+    def get_trust(self, snapshot: Snapshot) -> FreshnessReport:
         cached = self._trust
         if cached is None or cached[0] != snapshot:
             cached = self._trust = snapshot, assess_tiles(self.layout, snapshot)

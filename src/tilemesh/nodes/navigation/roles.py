@@ -7,7 +7,7 @@ from typing import Any, Final
 
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
-from tilemesh.nodes.feed_messages import STATUS_INTERVAL_S
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.navigation.floor_client import FloorClient
 from tilemesh.nodes.navigation.floor_dispatch import FloorDispatcher
@@ -17,6 +17,7 @@ from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.scout.node import Scout
+from tilemesh.nodes.tablet.contacts import list_probe_tiles
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.hardware import SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Message
@@ -80,7 +81,7 @@ class ExploringScout(_NavigationMixin, Scout):
         if (navigator := self._navigation.navigator) and navigator.needs_floor:
             self._floor_client.request_floor(
                 now,
-                has_permit=self._schedule.has_permit(now),
+                has_permit=has_permit(self._context),
                 is_exploring=navigator.has_exploration,
             )
         super().poll(now)
@@ -124,11 +125,15 @@ class ExploringTablet(_NavigationMixin, Tablet):
             self._regions.add_tasks(now, tiles)
         if now >= self._probe_s and not self._regions.has_tasks:
             self._probe_s = now + _PROBE_INTERVAL_S
-            self._regions.add_tasks(now, self._contacts.list_probe_tiles(now)[:1])
+            self._regions.add_tasks(now, self._list_probe_tiles(now)[:1])
 
     def _has_shard_contact(self, now: float, tile: int) -> bool:
-        contact_s = self._subscriptions[self._context.placement.tile_shards[tile]].contact_s
-        return contact_s is not None and now - contact_s < 2 * STATUS_INTERVAL_S
+        contact_at = self._feed.feeds[self._context.placement.tile_shards[tile]].contact_at
+        return contact_at is not None and now - contact_at < self._layout.silence_timeout_s
+
+    def _list_probe_tiles(self, now: float) -> list[int]:
+        status = self._store.status
+        return list_probe_tiles(self._layout, status, now) if status else []
 
     def _record_view(self, tile: int, view: TileView) -> None:
         if name := self._views.get_name(tile):

@@ -1,247 +1,299 @@
-"""The replica's side of the tablet's feed.
+"""The leader's side of the feed: it pushes each led shard's views to each tablet, unasked.
 
-Each changed tile is sent as a difference from the last view that was sent, which is rebuilt from
-the tile's history. New geometry goes first; colour and fine detail follow while the tablet's radio
-has room. The tablet reports each view that it cannot use, and the next one is then sent whole.
+A changed tile is sent as a difference from the last view that was sent, which is rebuilt from the
+tile's history. Nothing is acknowledged. The statuses name the batches that were sent, and a tablet
+that lacks one answers with what it holds. See `feed_messages` for the nonce.
 """
 
 import math
+from dataclasses import dataclass
 from typing import Any, Final
 
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.model.field.views import TileView
-from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S
 from tilemesh.nodes.feed_messages import (
-    STATUS_INTERVAL_S,
-    FeedAck,
+    Credit,
+    FeedPriority,
+    FeedRequest,
     FeedStatus,
     FeedViews,
-    StoredVersion,
-    Subscribe,
+    Observation,
+    SessionId,
+    Sightings,
     ViewMetadata,
-    compute_window_bytes,
-    count_view_bytes,
+    compute_priority_checksum,
+    estimate_batch_bytes,
+    read_announcement,
 )
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.replica.feed_schedule import (
-    FeedPriority,
-    Subscription,
-    compute_delay_s,
-)
+from tilemesh.nodes.position_reporter import compute_report_interval
+from tilemesh.nodes.replica.feed_schedule import MAX_BATCH_BYTES, FeedQueue
+from tilemesh.nodes.replica.observations import ObservationTable
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import CodedView, Quality, ViewId
-from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.service import ReplicationService
+from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.replication.service import ReplicationService, ShardInfo
 
 _TICK_S: Final = 0.25
-_IDLE_TICK_S: Final = 1.0
-_ANNOUNCEMENT_INTERVAL_S: Final = 5.0
-_RESYNC_STATUS_INTERVAL_S: Final = 3.0
-_SUBSCRIPTION_TIMEOUT_S: Final = 60.0
-"""Without a route to the tablet, which subscribes again when the leader announces itself."""
+_IDLE_TICK_S: Final = 0.5
+_NEXT_BATCH_S: Final = 0.02
+"""The radio is served between two batches."""
 _MARKING_GAIN_M2: Final = 4.0
 """A sign or a person travels like this much new surface."""
+_DRAIN_REPORT_COUNT: Final = 3
+"""A tablet learns of a lost batch from one of this many statuses."""
+_ABSENT_TABLET_S: Final = 60.0
+"""A drain does not wait for a tablet that has had no route for this long."""
 _FIXED_BYTES: Final = 4000
-_STATUS_BYTES: Final = 200
-_MIN_BATCH_BYTES: Final = 400
-_MAX_BATCH_BYTES: Final = 900
+
+
+@dataclass(slots=True)
+class _Session:
+    tablet_id: int
+    shard: int
+    session_id: SessionId
+    queue: FeedQueue
+    routed_at: float
+    nonce: int | None = None
+    """The one for which a confirmation has been requested."""
+    confirmed_index: int | None = None
+    """Nothing is sent until the members have confirmed an index after `nonce` was heard."""
+    is_announced: bool = False
+    sent_at: float = -math.inf
 
 
 class Feed:
-    """Serves the tablet's subscriptions from this replica's committed state."""
-
     def __init__(self, context: NodeContext, service: ReplicationService) -> None:
         self._context = context
         self._service = service
-        self._subscriptions: dict[int, Subscription] = {}
+        self._observations = ObservationTable(context.plan, context.platform.charge_operations)
+        self._sessions: dict[tuple[int, int], _Session] = {}
+        """By tablet and shard."""
         self._view_counts = dict.fromkeys(FeedPriority, 0)
         self._view_bytes = dict.fromkeys(FeedPriority, 0)
-        self._timeout_count = 0
-        self._subscription_bytes = 0
-        self._statuses: dict[int, tuple[float, bool]] = {}
-        """By shard, when its status was last sent, and whether that had no pending tile."""
-        self._status_s = self._reachable_s = self.deadline_s = -math.inf
-        self.permit_s = -math.inf
-        """When the tablet last reported that the map has stopped growing."""
+        self._batch_count = self._request_count = 0
+        self._polled_at = self.deadline_s = -math.inf
 
     @property
     def nbytes(self) -> int:
-        return _FIXED_BYTES + _STATUS_BYTES * len(self._statuses) + self._subscription_bytes
+        queue_bytes = sum(session.queue.nbytes for session in self._sessions.values())
+        return _FIXED_BYTES + queue_bytes + self._observations.nbytes
 
     def get_status(self) -> dict[str, Any]:
         return {
             "views": {priority.name.lower(): n for priority, n in self._view_counts.items()},
             "view_bytes": {priority.name.lower(): n for priority, n in self._view_bytes.items()},
-            "timeouts": self._timeout_count,
-            "pending": self.count_pending_tiles(),
+            "batches": self._batch_count,
+            "requests": self._request_count,
+            "pending": sum(s.queue.count_pending_tiles() for s in self._sessions.values()),
         }
 
-    def count_pending_tiles(self) -> int:
-        return sum(s.count_pending_tiles() for s in self._subscriptions.values())
+    def is_drained(self) -> bool:
+        quiet_s = _DRAIN_REPORT_COUNT * compute_report_interval(self._context.plan)
+        return not any(
+            session.queue.count_pending_tiles() or self._polled_at - session.sent_at < quiet_s
+            for session in self._sessions.values()
+            if self._polled_at - session.routed_at < _ABSENT_TABLET_S
+        )
 
-    def handle_subscribe(self, now: float, request: Subscribe) -> None:
-        if self._redirect_if_led_elsewhere(now, request.shard):
+    def list_statuses(self, now: float, tablet_id: int) -> tuple[FeedStatus, ...]:
+        self._record_changes(now)
+        sessions = (s for s in self._sessions.values() if s.tablet_id == tablet_id)
+        return tuple(filter(None, (self._create_status(now, session) for session in sessions)))
+
+    def handle_request(self, now: float, tablet_id: int, request: FeedRequest) -> None:
+        session = self._sessions.get((tablet_id, request.shard))
+        if session is None or not self._get_confirmed_info(now, session):
             return
-        subscription = self._subscriptions.get(request.shard)
-        if subscription is None or subscription.epoch != request.epoch:
-            context = self._context
-            shard_count = len(context.placement.members)
-            subscription = self._subscriptions[request.shard] = Subscription(
-                shard=request.shard,
-                epoch=request.epoch,
-                min_index=request.min_index,
-                tiles=context.placement.get_tiles(request.shard),
-                window_bytes=compute_window_bytes(context.plan, shard_count),
-                delay_s=compute_delay_s(context.plan),
-                sequence=context.platform.random.getrandbits(31),
-                is_resyncing=request.is_resyncing,
-            )
-            subscription.record_priority_tiles(request.priority_tiles)
-            self._record_stored_versions(
-                now, subscription, request.stored_versions, is_rejected=False
-            )
-            for tile in subscription.tiles:  # These have waited for the subscription.
-                self._record_version(now - subscription.delay_s, subscription, tile)
-        self._send_status(now, request.shard)
-        self._reachable_s = self.deadline_s = now
+        if (request.nonce, request.session_id) == (session.nonce, session.session_id):
+            self._request_count += 1
+            session.queue.record_request(now, request, self._service.get_tile_version)
+            session.is_announced, self.deadline_s = False, now
 
-    def handle_ack(self, now: float, ack: FeedAck) -> None:
-        if self._redirect_if_led_elsewhere(now, ack.shard):
-            return
-        subscription = self._subscriptions.get(ack.shard)
-        if subscription is not None and subscription.epoch != ack.epoch:
-            subscription = None
-        if subscription is not None:
-            subscription.accepts_refinements = ack.accepts_refinements
-            subscription.is_resyncing &= ack.is_resyncing
-            self._resend_batches(now, subscription, subscription.record_ack(now, ack.sequences))
-            self._record_stored_versions(now, subscription, ack.stored_versions, is_rejected=True)
-            self.deadline_s = now
-        if subscription is None or ack.requests_status:
-            self._send_status(now, ack.shard)
-
-    def record_change(self, now: float, tile: int) -> None:
-        shard = self._context.placement.tile_shards[tile]
-        subscription = self._subscriptions.get(shard)
-        if subscription is not None:
-            self._record_version(now, subscription, tile)
-            self.deadline_s = min(self.deadline_s, now + _TICK_S)
+    def handle_sightings(self, now: float, sightings: Sightings) -> None:
+        """A sighting of a version that this replica lacks says nothing about the one it has."""
+        for sighting in sightings.items:
+            sessions = [s for s in self._sessions.values() if sighting.tile in s.queue]
+            version = self._service.get_tile_version(sighting.tile) if sessions else 0
+            if remove_epoch(version) and sighting.version <= version:
+                self._observations.record_sighting(sighting)
+                for session in sessions:
+                    session.queue.record_sighting(sighting.tile)
+                self.deadline_s = min(self.deadline_s, now + _TICK_S)
 
     def poll(self, now: float) -> None:
-        self.deadline_s = now + _IDLE_TICK_S
-        self._subscription_bytes = 0
-        has_route = self._context.mesh.estimate_cost(TABLET_ID) < math.inf
-        if has_route:
-            self._reachable_s = now
-        elif now - self._reachable_s > _SUBSCRIPTION_TIMEOUT_S:
-            self._subscriptions.clear()
-        for shard, subscription in list(self._subscriptions.items()):
-            # After a disk error, every tile reads as version 0 until the shard is open again.
-            if self._redirect_if_led_elsewhere(now, shard):
-                continue
-            self._resend_batches(now, subscription, subscription.list_expired_batches(now))
-            if subscription.count_pending_tiles():
-                is_ready = has_route and self._can_serve(now, subscription)
-                has_sent = is_ready and self._send_batch(now, subscription)
-                self.deadline_s = min(self.deadline_s, now + (0.02 if has_sent else 2 * _TICK_S))
-            self._subscription_bytes += subscription.count_bytes()
-        if has_route and now >= self._status_s:
-            self._status_s = now + _IDLE_TICK_S / 2
-            self._push_statuses(now)
+        if now >= self.deadline_s:
+            self._update_sessions(now)
+        self._record_changes(now)
+        if now < self.deadline_s:
+            return
+        self._polled_at, self.deadline_s = now, now + _IDLE_TICK_S
+        for session in list(self._sessions.values()):
+            if self._context.mesh.estimate_cost(session.tablet_id) < math.inf:
+                session.routed_at = now
+                self._serve_session(now, session)
 
-    def _redirect_if_led_elsewhere(self, now: float, shard: int) -> bool:
-        if shard >= len(self._context.placement.members):
-            return True
-        info = self._service.get_shard_info(now, shard)
-        if info is not None and info.leader in (None, self._context.node_id):
-            return False
-        self._subscriptions.pop(shard, None)
-        redirect = self._service.create_redirect(shard)
-        self._context.send_message(now, TABLET_ID, redirect, TrafficClass.CONTROL)
-        return True
+    def _record_changes(self, now: float) -> None:
+        for tile in self._service.pop_changed_tiles():
+            shard, version = (
+                self._context.placement.tile_shards[tile],
+                self._service.get_tile_version(tile),
+            )
+            for tablet_id in self._context.plan.tablet_ids:
+                if session := self._sessions.get((tablet_id, shard)):
+                    session.queue.record_version(now, tile, version)
+                    self.deadline_s = min(self.deadline_s, now + _TICK_S)
 
-    def _can_serve(self, now: float, subscription: Subscription) -> bool:
-        info = self._service.get_shard_info(now, subscription.shard)
-        return info is not None and info.readable and info.applied_index >= subscription.min_index
+    def _update_sessions(self, now: float) -> None:
+        """A deposed leader sends what it has committed, until it hears of a successor."""
+        context = self._context
+        for key, session in list(self._sessions.items()):
+            info = self._service.get_shard_info(now, session.shard)
+            if not (info and info.readable and info.leader in (None, context.node_id)):
+                del self._sessions[key]
+        for shard in self._service.list_led_shards():
+            if (info := self._service.get_shard_info(now, shard)) and info.readable:
+                for tablet_id in context.plan.tablet_ids:
+                    self._update_session(now, tablet_id, shard, info.term)
 
-    def _record_version(self, now: float, subscription: Subscription, tile: int) -> None:
-        subscription.record_version(now, tile, self._service.get_tile_version(tile))
+    def _update_session(self, now: float, tablet_id: int, shard: int, term: int) -> None:
+        """Begin a session for a new term or nonce, and have the members confirm its index."""
+        session = self._sessions.get((tablet_id, shard))
+        announcement = read_announcement(self._context.mesh, tablet_id)
+        if session is None or session.session_id.term != term:
+            session = self._create_session(now, tablet_id, shard, SessionId(term, 0))
+        elif announcement and session.nonce not in (None, announcement.nonce):
+            session_id = SessionId(term, session.session_id.number + 1)
+            session = self._create_session(now, tablet_id, shard, session_id)
+        if announcement and session.nonce is None and self._request_confirmation(session):
+            session.nonce = announcement.nonce
 
-    def _record_stored_versions(
+    def _create_session(
+        self, now: float, tablet_id: int, shard: int, session_id: SessionId
+    ) -> _Session:
+        tiles = self._context.placement.get_tiles(shard)
+        queue = FeedQueue(tiles, has_history=any(map(self._service.get_tile_version, tiles)))
+        self._sessions[tablet_id, shard] = _Session(tablet_id, shard, session_id, queue, now)
+        return self._sessions[tablet_id, shard]
+
+    def _request_confirmation(self, session: _Session) -> bool:
+        def record_index(index: int) -> None:
+            session.confirmed_index, self.deadline_s = index, -math.inf
+
+        return self._service.confirm_index(session.shard, record_index)
+
+    def _get_confirmed_info(self, now: float, session: _Session) -> ShardInfo | None:
+        """Return None unless the state here is as new as the confirmed one, and of its epoch."""
+        info, index = self._service.get_shard_info(now, session.shard), session.confirmed_index
+        if info is None or index is None or not info.readable or info.applied_index < index:
+            return None
+        return info if get_epoch(info.applied_index) == get_epoch(index) else None
+
+    def _serve_session(self, now: float, session: _Session) -> None:
+        """Send at most one batch. Its predecessor of that priority must have left the first hop."""
+        context, queue, tablet_id = self._context, session.queue, session.tablet_id
+        announcement = read_announcement(context.mesh, tablet_id)
+        info = self._get_confirmed_info(now, session)
+        if info is None or announcement is None or announcement.nonce != session.nonce:
+            return
+        # This one also opens the path for the tablet's requests, and answers them.
+        if not session.is_announced and (status := self._create_status(now, session)):
+            session.is_announced = context.send_message(
+                now, tablet_id, status, TrafficClass.CONTROL, key=("status", session.shard)
+            )
+        if queue.is_empty:
+            return
+        for tile in queue.list_unmeasured_tiles(now):
+            queue.record_gain(now, tile, *self._measure_gains(queue, tile))
+        priority, tiles = queue.select_tiles(
+            now, announcement.credit, context.mesh.get_contention()
+        )
+        self.deadline_s = min(self.deadline_s, now + _TICK_S)
+        key = "views", session.shard, priority
+        if not tiles or context.mesh.is_queued(tablet_id, key):
+            return
+        batch = self._create_batch(session, announcement.nonce, info, priority, tiles)
+        if (batch.views or batch.observations) and context.send_message(
+            now, tablet_id, batch, TrafficClass.FEED, key=key, priority=priority
+        ):
+            self._record_batch(now, session, priority, batch, announcement.credit)
+
+    def _record_batch(
         self,
         now: float,
-        subscription: Subscription,
-        stored_versions: tuple[StoredVersion, ...],
-        *,
-        is_rejected: bool,
+        session: _Session,
+        priority: FeedPriority,
+        batch: FeedViews,
+        credit: Credit,
     ) -> None:
-        """A late report only makes a view travel again, since the tablet's versions never fall."""
-        for stored_version in stored_versions:
-            if stored_version.tile in subscription:
-                subscription.record_stored_version(stored_version, is_rejected)
-                self._record_version(now, subscription, stored_version.tile)
+        session.queue.record_batch(now, priority, batch, credit)
+        session.sent_at = now if batch.views else session.sent_at
+        self.deadline_s = min(self.deadline_s, now + _NEXT_BATCH_S)
+        self._batch_count += 1
+        self._view_counts[priority] += len(batch.views)
+        self._view_bytes[priority] += sum(len(coded.data) for coded in batch.views)
 
-    def _resend_batches(self, now: float, subscription: Subscription, sequences: list[int]) -> None:
-        for sequence in sequences:
-            self._timeout_count += 1
-            for tile in subscription.revert_batch(sequence):
-                self._record_version(now, subscription, tile)
-
-    def _send_batch(self, now: float, subscription: Subscription) -> bool:
-        """Send at most one message, so that the radio is served in between."""
-        for tile in subscription.list_unmeasured_tiles(now):
-            subscription.record_gain(now, tile, *self._measure_gains(subscription, tile))
-        priority, tiles = subscription.select_tiles(now, self._context.mesh.get_contention())
-        coded_views: list[CodedView] = []
-        metadata: list[ViewMetadata] = []
-        max_bytes = min(max(subscription.window_bytes, _MIN_BATCH_BYTES), _MAX_BATCH_BYTES)
+    def _create_batch(
+        self,
+        session: _Session,
+        nonce: int,
+        info: ShardInfo,
+        priority: FeedPriority,
+        tiles: list[int],
+    ) -> FeedViews:
+        queue, model = session.queue, self._context.model
+        views, metadata, observations = list[CodedView](), [], list[Observation]()
         for tile in tiles:
-            if count_view_bytes(coded_views) < max_bytes and (
-                encoded := self._encode_view(subscription, tile, priority)
-            ):
-                coded_views.append(encoded[0])
-                metadata.append(encoded[1])
-        info = self._service.get_shard_info(now, subscription.shard)
-        if info is None or not coded_views:
-            return False
-        sequence, is_refinement = subscription.sequence + 1, priority == FeedPriority.REFINEMENT
-        message = FeedViews(
-            sequence, info.applied_index, is_refinement, tuple(coded_views), tuple(metadata)
+            if estimate_batch_bytes(views, len(observations)) >= MAX_BATCH_BYTES:
+                break
+            if (state := self._service.load_state(tile)) is None:
+                continue
+            version = self._service.get_tile_version(tile)
+            is_full = state.appearance or priority != FeedPriority.GEOMETRY
+            quality = Quality.FULL if is_full else Quality.GEOMETRY
+            quality = max(quality, queue.get_sent_version(tile).quality)
+            view = model.build_view(state, quality if queue.is_pending(tile) else Quality.EVIDENCE)
+            observed_at = self._observations.compute_times(tile, state, view)
+            if not queue.is_pending(tile):
+                observations.append(Observation(tile, version, observed_at))
+                continue
+            reference_id, reference = self._load_reference(queue, tile)
+            data = model.encode_view(view, reference)
+            views.append(CodedView(tile, version, state.digest, quality, data, reference_id))
+            metadata.append(
+                ViewMetadata(get_observation_time(state), observed_at, state.pose_error.radius_code)
+            )
+        return FeedViews(
+            nonce,
+            session.shard,
+            session.session_id,
+            queue.next_sequence,
+            info.applied_index,
+            priority == FeedPriority.REFINEMENT,
+            tuple(views),
+            tuple(metadata),
+            tuple(observations),
         )
-        # One busy relay starves idle traffic, so it is used only where frames can collide, while
-        # the map grows, and not for appearance, which has already waited for the geometry.
-        is_idle = is_refinement and self._context.plan.radio.shared_channel
-        is_idle = is_idle and now - self.permit_s > PERMIT_LIFETIME_S
-        is_idle = is_idle and not subscription.has_color_gain(coded.tile for coded in coded_views)
-        traffic_class = TrafficClass.APPEARANCE if is_idle else TrafficClass.FEED
-        if not self._context.send_message(
-            now, TABLET_ID, message, traffic_class, priority=priority
-        ):
-            return False
-        subscription.record_batch(now, priority, message)
-        self._view_counts[priority] += len(coded_views)
-        self._view_bytes[priority] += sum(len(coded.data) for coded in coded_views)
-        return True
 
     def _load_reference(
-        self, subscription: Subscription, tile: int
+        self, queue: FeedQueue, tile: int
     ) -> tuple[ViewId, TileView] | tuple[None, None]:
-        """Return the tablet's view of `tile`, unless its state is gone or one was rejected."""
-        held = subscription.get_sent_version(tile)
-        if not held.version or subscription.is_rejected(tile):
+        """Return the tablet's view of `tile`, unless its state is gone or the next goes whole."""
+        sent = queue.get_sent_version(tile)
+        if not sent.version or queue.is_required(tile):
             return None, None
-        state = self._service.load_state(tile, held.version)
+        state = self._service.load_state(tile, sent.version)
         if state is None:
             return None, None
-        name = ViewId(held.version, state.digest, held.quality)
-        return name, self._context.model.build_view(state, held.quality)
+        view_id = ViewId(sent.version, state.digest, sent.quality)
+        return view_id, self._context.model.build_view(state, sent.quality)
 
-    def _measure_gains(self, subscription: Subscription, tile: int) -> tuple[float, float]:
+    def _measure_gains(self, queue: FeedQueue, tile: int) -> tuple[float, float]:
         """Return what a view would gain in geometry and in appearance."""
         state, model = self._service.load_state(tile), self._context.model
         if state is None:
             return 0.0, 0.0
-        _, reference = self._load_reference(subscription, tile)
+        _, reference = self._load_reference(queue, tile)
         quality = Quality.GEOMETRY if reference is None else reference.quality
         view = model.build_view(state, quality)
         gain_m2 = model.measure_gain(view, reference)
@@ -251,56 +303,22 @@ class Feed:
             gain_m2 += _MARKING_GAIN_M2
         return gain_m2, model.appearance.measure_gain(view, reference)
 
-    def _encode_view(
-        self, subscription: Subscription, tile: int, priority: FeedPriority
-    ) -> tuple[CodedView, ViewMetadata] | None:
-        state = self._service.load_state(tile)
-        if state is None:
+    def _create_status(self, now: float, session: _Session) -> FeedStatus | None:
+        """Return None unless this replica still leads the shard, and can commit."""
+        info, queue = self._get_confirmed_info(now, session), session.queue
+        is_leading = info and info.leader == self._context.node_id and info.connected
+        if not (info and is_leading and info.term == session.session_id.term):
             return None
-        quality = max(
-            Quality.FULL
-            if state.appearance or priority != FeedPriority.GEOMETRY
-            else Quality.GEOMETRY,
-            subscription.get_sent_version(tile).quality,
-        )
-        model = self._context.model
-        view, version = model.build_view(state, quality), self._service.get_tile_version(tile)
-        reference_name, reference = self._load_reference(subscription, tile)
-        data = model.encode_view(view, reference)
-        metadata = ViewMetadata(get_observation_time(state), *state.pose_error)
-        return CodedView(tile, version, state.digest, quality, data, reference_name), metadata
-
-    def _push_statuses(self, now: float) -> None:
-        """The tablet does not poll: it subscribes to whichever leader it hears from."""
-        context = self._context
-        for shard in range(len(context.placement.members)):
-            info = self._service.get_shard_info(now, shard)
-            if info is None or info.leader != context.node_id or not info.connected:
-                self._statuses.pop(shard, None)
-                continue
-            sent_s, was_current = self._statuses.get(shard, (-math.inf, False))
-            subscription, interval_s = self._subscriptions.get(shard), STATUS_INTERVAL_S
-            if subscription is None:
-                interval_s = _ANNOUNCEMENT_INTERVAL_S
-            elif subscription.is_resyncing:
-                interval_s = _RESYNC_STATUS_INTERVAL_S
-            elif not (was_current or subscription.count_pending_tiles()):
-                interval_s = STATUS_INTERVAL_S / 2
-            if now - sent_s >= interval_s:
-                self._send_status(now, shard)
-
-    def _send_status(self, now: float, shard: int) -> None:
-        subscription = self._subscriptions.get(shard)
-        info = self._service.get_shard_info(now, shard)
-        if subscription is None:
-            is_leader = info is not None and info.connected and info.leader == self._context.node_id
-            status = FeedStatus(shard, 0, is_leader, 0, b"")
-        else:
-            status = subscription.create_status(
-                info is not None and info.connected and self._can_serve(now, subscription),
-                self._service.get_restoration_mask(now, shard),
-            )
-        self._statuses[shard] = now, not status.pending_count
-        self._context.send_message(
-            now, TABLET_ID, status, TrafficClass.CONTROL, key=("status", shard)
+        restoration_mask = self._service.get_restoration_mask(now, session.shard)
+        mask = queue.compute_outdated_mask() | restoration_mask
+        return FeedStatus(
+            session.nonce or 0,
+            session.shard,
+            session.session_id,
+            queue.get_first_sequence(),
+            queue.next_sequence,
+            max(queue.count_pending_tiles(), restoration_mask.bit_count()),
+            mask.to_bytes((mask.bit_length() + 7) // 8, "little"),
+            compute_priority_checksum(queue.list_priority_tiles()),
+            info.is_withholding,
         )

@@ -3,10 +3,10 @@
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
-from tilemesh.nodes.appearance_permit import AppearancePermit
-from tilemesh.nodes.feed_messages import DroneState, FeedAck, PositionBatch, Subscribe
+from tilemesh.nodes.feed_messages import FeedRequest, Sightings
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.point_exchange import OfferTable, PointOffer
+from tilemesh.nodes.position_messages import DroneState, PositionBatch
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
 from tilemesh.nodes.replica.coverage import CoverageServer
 from tilemesh.nodes.replica.feed import Feed
@@ -42,16 +42,15 @@ class Replica(MeshNode):
         self._offers = OfferTable(self._context)
         self._coverage = CoverageServer(self._context, self._service)
         self._context.reporter.is_impaired = self._service.is_disk_failing
+        self._context.reporter.list_statuses = self._feed.list_statuses
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
-        if isinstance(message, Subscribe):
-            self._feed.handle_subscribe(now, message)
-        elif isinstance(message, FeedAck):
-            self._feed.handle_ack(now, message)
+        if isinstance(message, FeedRequest):
+            self._feed.handle_request(now, source, message)
+        elif isinstance(message, Sightings):
+            self._feed.handle_sightings(now, message)
         elif isinstance(message, DroneState | PositionBatch):
             self._context.reporter.handle_message(now, source, message)
-        elif isinstance(message, AppearancePermit):
-            self._feed.permit_s = now
         elif isinstance(message, PointOffer):
             self._offers.handle_offer(now, source, message)
         elif isinstance(message, ConflictQuery):
@@ -73,10 +72,7 @@ class Replica(MeshNode):
         self._mesh.poll(now)
         self._service.poll(now)
         self._coverage.poll(now)
-        for tile in self._service.pop_changed_tiles():
-            self._feed.record_change(now, tile)
-        if now >= self._feed.deadline_s:
-            self._feed.poll(now)
+        self._feed.poll(now)
         self._context.reporter.poll(now)
         self._enforce_memory_limit()
 
@@ -115,5 +111,5 @@ class Replica(MeshNode):
             **super().get_status(),
             **self._service.get_status(),
             "feed": self._feed.get_status(),
-            "is_drained": not self._feed.count_pending_tiles(),
+            "is_drained": self._feed.is_drained(),
         }

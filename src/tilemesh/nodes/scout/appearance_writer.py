@@ -13,7 +13,7 @@ from tilemesh.model.appearance.blocks import MAX_STEP
 from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Records
-from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S, AppearancePermit
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.priority_region import REGION_LIFETIME_S, PriorityRegion
 from tilemesh.nodes.scout.delta_ledger import FrozenDelta
@@ -24,7 +24,7 @@ from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import DirectoryCopy, ShardDirectory
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.messages import DeltaId, Message, Outcome, Quality, Status
+from tilemesh.protocol.messages import DeltaId, Outcome, Quality, Status
 from tilemesh.protocol.mission import MissionPlan
 
 _TILE_BYTES_AT_UNIT_STEP: Final = 1900
@@ -86,7 +86,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._refused_ids: dict[int, list[DeltaId]] = {}
         self._map_coverages: dict[int, float] = {}
         self._region: PriorityRegion | None = None
-        self._region_s = self._permit_s = self._bulk_s = self._sensed_s = -math.inf
+        self._region_s = self._bulk_s = self._sensed_s = -math.inf
         plan = context.plan
         view_bytes = (plan.drone_count - plan.replica_count) * _TILE_BYTES_AT_UNIT_STEP / self._step
         self._bulk_interval_s = view_bytes / (_TABLET_SHARE * plan.radio.bytes_per_s)
@@ -124,11 +124,6 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def record_region(self, now: float, region: PriorityRegion) -> None:
         self._region, self._region_s = region, now
 
-    def handle_message(self, now: float, source: int, message: Message) -> None:
-        if isinstance(message, AppearancePermit):
-            self._permit_s = now
-        super().handle_message(now, source, message)
-
     def schedule_training(self, now: float, is_sensing: bool) -> None:
         self._is_sensing = is_sensing
         if now - self._region_s > REGION_LIFETIME_S:
@@ -147,7 +142,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
             pause_s = min(_MAX_PAUSE_S, _PAUSE_FACTOR * (now - self._bulk_start_s))
             self._bulk_s, self._bulk_start_s = max(self._bulk_s, now + pause_s), None
         is_permitted = (
-            now - self._permit_s <= PERMIT_LIFETIME_S or now - self._sensed_s >= _MAX_WAIT_S
+            has_permit(self._context) or now - self._sensed_s >= _MAX_WAIT_S
         ) and not self._geometry.count_active_writes(WriteClass.BACKLOG)
         for tile in self._list_marking_tiles():
             if is_permitted or tile in self._geometry.versions:

@@ -3,13 +3,11 @@
 import math
 from typing import Final
 
-from tilemesh.nodes.scout.evidence import Evidence, PendingTile
+from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 
 _MAX_PRECEDENCE_S: Final = 180.0
 """Redundant writes await a backlog for at most this long, since its shard may be unreachable."""
-_OVERDUE_S: Final = 20.0
-_MIN_OVERDUE_GAIN_M2: Final = 1.0
 
 
 class Backlog:
@@ -24,23 +22,6 @@ class Backlog:
             tile
             for tile, pending in evidence.pending.items()
             if pending.is_backlog and evidence.is_worth_writing(pending)
-        }
-
-    def list_overdue_tiles(self, now: float) -> set[int]:
-        """Return the unsaved tiles that have a backlog, a retraction, or a late large gain."""
-
-        def is_overdue(pending: PendingTile, gain_m2: float) -> bool:
-            is_late = now - pending.mean_seen_s > _OVERDUE_S
-            if pending.is_backlog or pending.is_contradicted:
-                return pending.needs_read or pending.novelty_m2 >= pending.min_novelty_m2
-            return is_late and not pending.is_transit and gain_m2 >= _MIN_OVERDUE_GAIN_M2
-
-        deltas = self._writer.list_deltas()
-        return {d.submit.tile for d in deltas if is_overdue(d.origin, d.origin.novelty_m2)} | {
-            tile
-            for tile, pending in self._evidence.pending.items()
-            if is_overdue(pending, pending.novelty_m2)
-            and is_overdue(pending, self._writer.estimate_unwritten_area(tile))
         }
 
     def count_bytes(self) -> int:

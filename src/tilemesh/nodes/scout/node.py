@@ -6,12 +6,12 @@ from functools import partial
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
-from tilemesh.nodes.appearance_permit import AppearancePermit
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.coverage_messages import Coverage
-from tilemesh.nodes.feed_messages import DroneState, PositionBatch
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.point_exchange import PointExchange, PointOffer
-from tilemesh.nodes.priority_region import PriorityRegion, enclose_tiles
+from tilemesh.nodes.position_messages import DroneState, PositionBatch
+from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
 from tilemesh.nodes.scout.backlog import Backlog
@@ -19,6 +19,7 @@ from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
+from tilemesh.nodes.scout.sightings import SightingReporter
 from tilemesh.nodes.scout.verification_writer import VerificationWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass, WriteSchedule
 from tilemesh.nodes.shard_directory import ShardDirectory
@@ -65,22 +66,18 @@ class Scout(MeshNode):
             self._writer.versions,
         )
         self._writer.view_observer = self._verification.record_view
+        self._sightings = SightingReporter(
+            self._context, self._directory, self._evidence, self._writer, self._revalidator
+        )
         self._backlog = Backlog(self._evidence, self._writer)
         self._tick_s = self._schedule.sensed_s = now
         self._attached_s = math.inf
         self._is_attached = False
         self._context.reporter.is_impaired = self._lacks_frames
-        self._context.reporter.find_backlog_box = self._find_backlog_box
 
     def _lacks_frames(self, now: float) -> bool:
         is_flying = self._context.platform.get_flight_state().phase is FlightPhase.FLYING
         return is_flying and now - self._context.observed_s > _FRAME_TIMEOUT_S
-
-    def _find_backlog_box(self, now: float) -> tuple[int, int] | None:
-        if not (tiles := self._backlog.list_overdue_tiles(now)):
-            return None
-        box = enclose_tiles(self._context.plan.grid, tiles)
-        return box.first_tile, box.last_tile
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         self._schedule.sensed_s = self._tick_s = now
@@ -88,6 +85,7 @@ class Scout(MeshNode):
         tiles = self._evidence.add_frame(now, frame, observer, self._is_in_transit())
         self._revalidator.record_seen_tiles(tiles)
         self._verification.add_frame(now, frame, self._schedule.is_memory_low(now))
+        self._sightings.add_frame(now, frame)
         self._enforce_memory_limit(now)
 
     def _is_in_transit(self) -> bool:
@@ -106,6 +104,7 @@ class Scout(MeshNode):
                 or evidence.drop_redundant_tile(now)
                 or appearance.release_bulk()
                 or self._verification.store.release_page(_OPEN_PAGE_COUNT)
+                or self._sightings.release_memory()
             ):
                 continue
             has_evicted = evidence.evict_cache_entry()
@@ -128,8 +127,6 @@ class Scout(MeshNode):
         if isinstance(message, ConflictReply):
             self._revalidator.handle_reply(message)
             return
-        if isinstance(message, AppearancePermit):
-            self._schedule.permit_s = now
         if isinstance(message, PointOffer):
             self._point_exchange.handle_offer(message)
             return
@@ -144,6 +141,7 @@ class Scout(MeshNode):
             self._verification.request_tiles(message.list_tiles(self._context.plan.grid))
         elif isinstance(message, PriorityRegion):
             self._appearance.record_region(now, message)
+            self._sightings.record_region(now, message)
         self._writer.handle_message(now, source, message)
         self._appearance.handle_message(now, source, message)
         self._verification.handle_message(now, source, message)
@@ -175,7 +173,8 @@ class Scout(MeshNode):
             else:
                 self._revalidate_tiles(now)
             self._verification.poll(now)
-            self._verification.start_writes(now, self._schedule.has_permit(now))
+            self._verification.start_writes(now, has_permit(self._context))
+            self._sightings.poll(now)
             self._appearance.poll(now)
             self._enforce_memory_limit(now)
 
@@ -200,6 +199,7 @@ class Scout(MeshNode):
             + self._directory.nbytes
             + self._forecast.nbytes
             + self._revalidator.nbytes
+            + self._sightings.nbytes
         )
 
     def get_status(self) -> dict[str, Any]:

@@ -12,7 +12,7 @@ from collections import defaultdict
 from enum import Enum
 from typing import Final, NamedTuple
 
-from tilemesh.nodes.appearance_permit import PERMIT_LIFETIME_S
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, PendingTile
 from tilemesh.nodes.scout.forecast import GainForecast
@@ -113,15 +113,11 @@ class WriteSchedule:
             low + (high - low) * min(1.0, load / _FULL_TILE_COUNT) ** 3
             for low, high in (_BATCH_GAINS_M2, _TILE_GAINS_M2, _TRANSIT_WAITS_S)
         )
-        self.permit_s = self.low_memory_s = self.sensed_s = -math.inf
-        """When the tablet last reported that the map has stopped growing, when samples last
-        displaced most of the caches, and when the last frame came."""
+        self.low_memory_s = self.sensed_s = -math.inf
+        """When samples last displaced most of the caches, and when the last frame came."""
 
     def is_sensing(self, now: float) -> bool:
         return now - self.sensed_s <= _SENSOR_STOPPED_S
-
-    def has_permit(self, now: float) -> bool:
-        return not self._is_map_growing(now)
 
     def is_memory_low(self, now: float) -> bool:
         return now - self.low_memory_s <= _LOW_MEMORY_S
@@ -130,7 +126,7 @@ class WriteSchedule:
         """Return whether the smallest gain of `pending` is due: it has had its time to grow."""
         if not self._expects_evidence(now):
             return True
-        wait_s = _MAX_WAIT_S * (2 if self._is_map_growing(now) else 1)
+        wait_s = _MAX_WAIT_S * (2 if self._is_map_growing() else 1)
         return now - pending.mean_seen_s >= wait_s
 
     def group_tiles(
@@ -195,17 +191,17 @@ class WriteSchedule:
     def _expects_evidence(self, now: float) -> bool:
         """A scout that has landed leaves the air to the others while they still find surface."""
         is_recent = now - self.sensed_s <= _FINAL_WAIT_FACTOR * self._delay_s
-        return self.is_sensing(now) or (self._is_map_growing(now) and is_recent)
+        return self.is_sensing(now) or (self._is_map_growing() and is_recent)
 
-    def _is_map_growing(self, now: float) -> bool:
-        return now - self.permit_s > PERMIT_LIFETIME_S
+    def _is_map_growing(self) -> bool:
+        return not has_permit(self._context)
 
     def _compute_transit_wait_s(self, now: float, hop_factor: float) -> float:
         """A congested feed also stops the map's growth, so a permit does not override the load."""
         wait_s = self._transit_wait_s * hop_factor
         if self._context.mesh.get_load() > _MAX_TRANSIT_LOAD:
             return min(_BUSY_TRANSIT_FACTOR * wait_s, 2 * _MAX_WAIT_S)
-        return min(wait_s, _MAX_WAIT_S) if self._is_map_growing(now) else 0.0
+        return min(wait_s, _MAX_WAIT_S) if self._is_map_growing() else 0.0
 
     def _select_due(
         self, now: float, candidates: list[Candidate], hop_factor: float

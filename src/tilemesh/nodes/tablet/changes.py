@@ -128,8 +128,8 @@ def find_changes(
     is_freed[:, :, :-1] &= ~is_occupied[:, :, 1:]
     is_stable = is_freed & (history.occupied_s <= history.freed_s - _MIN_SMALL_LIFETIME_S)
     is_exact = errors_m < grid.cell_m / 2
-    is_hole = _mark_enclosed_cells(is_stable, is_occupied) & is_exact
-    is_filled = history.mark_filled_cells() & is_exact
+    is_hole = _mark_hole_cells(is_stable, history.cells) & is_exact
+    is_filled = history.mark_filled_cells() & _mark_surveyed_cells(history) & is_exact
     heights_m = grid.origin[2] + (first_cell[2] + np.arange(shape[2]) + 0.5) * grid.cell_m
     floors = np.searchsorted(layout.floor_levels_m, heights_m + _SLAB_CELLS * grid.cell_m, "right")
     floors = np.maximum(floors - 1, 0)
@@ -237,7 +237,20 @@ def _describe_area(
     return Change(floor, (x0, y0), (x1, y1), count * grid.cell_m**2, t, kind, z_m), changed_cells
 
 
-def _mark_enclosed_cells(is_freed: _Mask, is_occupied: _Mask) -> _Mask:
-    """Mark the freed cells amid a slab, whose neighbours are freed too or still occupied."""
-    is_inner = ndimage.minimum_filter(is_freed | is_occupied, (3, 3, 1), mode="constant")
-    return np.asarray(is_freed & is_inner)
+def _mark_hole_cells(is_freed: _Mask, cells: NDArray[np.uint8]) -> _Mask:
+    """Mark the freed cells amid a slab, through which free space connects both of its sides."""
+    is_slab = is_freed | (cells == CELL_OCCUPIED)
+    is_inner = ndimage.minimum_filter(is_slab, (3, 3, 1), mode="constant")
+    is_open = ndimage.minimum_filter(cells == CELL_FREE, (1, 1, 3), mode="nearest")
+    return np.asarray(is_freed & is_inner & is_open)
+
+
+def _mark_surveyed_cells(history: CellHistory) -> _Mask:
+    """Mark the cells whose neighbours were all known long before they became occupied.
+
+    Rays have crossed only a part of a free cell that borders on unknown space, so surface that
+    appears in it may have been there all along. A restored change has passed this test already.
+    """
+    known_s = ndimage.maximum_filter(np.minimum(history.first_free_s, history.occupied_s), 3)
+    is_surveyed = known_s <= history.occupied_s - _MIN_SMALL_LIFETIME_S
+    return np.asarray(is_surveyed | np.isneginf(history.first_free_s))

@@ -16,6 +16,7 @@ from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
 
+from tilemesh.nodes.tablet.earlier_statuses import upgrade_status
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.pose_error import PoseState
@@ -24,10 +25,9 @@ from tilemesh.replication.storage.formats import DatabaseFormat
 from tilemesh.replication.storage.owner import OWNER, Owner, write_owner
 from tilemesh.replication.witness import VOTES
 
-FORMAT_VERSION: Final = 3
-"""Version 2 lacks the owner record and the index `view_tiles`."""
-FORMAT: Final = DatabaseFormat("tablet", FORMAT_VERSION, (1, 2))
-VISIT_DTYPE: Final = "<u2"
+FORMAT_VERSION: Final = 4
+"""Version 2 lacks the owner record and the index `view_tiles`. See also `earlier_statuses`."""
+FORMAT: Final = DatabaseFormat("tablet", FORMAT_VERSION, (1, 2, 3))
 
 _SCHEMA: Final = (
     "CREATE TABLE IF NOT EXISTS layout (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB)",
@@ -86,15 +86,10 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     position: Vector
     is_relay: bool | None = None
     """None in databases that lack this field."""
-    is_revisited: bool = False
-    """A scout has reported from near `position` since this drone fell silent."""
     flight_code: int | None = None
     """See `protocol.flight_report`. None in databases that lack this field."""
-    is_confirmed: bool = True
-    """The drone was on that floor at `t`. Otherwise the position may have waited in its queue."""
     is_impaired: bool = False
-    backlog_box: tuple[int, int] | None = None
-    """See `DroneFlag.IMPAIRED` and `DroneState.backlog_box`."""
+    """See `DroneFlag.IMPAIRED`."""
     pose_state: PoseState = PoseState.VERIFIED
 
 
@@ -131,31 +126,21 @@ class SwarmStatus(msgspec.Struct, frozen=True):
 
     t: float
     shard_contact_s: list[float | None]
-    """Per shard, when a member that was in contact with a majority last reported."""
+    """Per shard, when a leader that could commit last reported."""
     outdated_tiles: list[int]
-    """Tiles of which a replica or a scout may hold geometry that the tablet lacks."""
+    """Tiles of which a shard has reported geometry that the tablet lacks."""
     positions: list[ReportedPosition]
     floor_contact_s: dict[int, float] = {}
-    """By floor, when a scout was last heard on it."""
-    joined_s: float = 0.0
-    """When a drone was last added to `positions`."""
+    """By floor, when a drone was last heard on it."""
     stalls: list[ShardStall] = []
     tile_uncertainties: bytes = b""
     """By tile, the largest that a writer has reported, in `UNCERTAINTY_UNIT_M`; empty if none."""
     lost_s: dict[str, float] = {}
     """The lost scouts, in databases that lack `ReportedPosition.pose_state`."""
     floor_silence_s: dict[int, float] = {}
-    """The last contact of each floor on which drones fell silent and none was heard since."""
-    priority_visit_s: float | None = None
-    """When a flying scout was last heard at the priority region."""
-    tile_visits: bytes = b""
-    """By tile, when a scout last observed it, or 0 if unknown: whole seconds as `VISIT_DTYPE`."""
+    """The last contact of each floor whose drones fell silent, until it is in contact again."""
     resync_deadline_s: float = 0.0
     """Until then, the restarted tablet is fetching versions that it may have served before."""
-    unlocated_s: dict[str, float] = {}
-    """By name, the end of the gap in the statuses since which a scout has not been heard."""
-    floor_visits: bytes = b""
-    """Like `tile_visits`, by floor and column. Empty unless two floors share a layer of tiles."""
     marker_deadline_s: float = 0.0
     """Until then, the restarted tablet is fetching markers that its disk may lack."""
     unverified_tiles: list[int] = []
@@ -166,6 +151,15 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """How far the fastest scout's clock is known to be ahead of the tablet's."""
     markers_read_at: float = math.inf
     """The tablet has every marker that any tablet had saved by then."""
+    shard_synced_s: list[float | None] = []
+    """Per shard, its last report of which the tablet has stored all views: None until there is one
+    in this boot, and -inf from the loss of a view until the next."""
+    withheld_shards: list[int] = []
+    """Those that commit, but acknowledge nothing until their copies are spread over floors."""
+    tile_times: bytes = b""
+    """When each tile was observed; see `TileTimes`. Empty stands for no tile."""
+    restarted_at: float | None = None
+    """Since when the tablet has listened without a gap, unless it has since the launch."""
 
 
 class TabletStore:
@@ -286,7 +280,7 @@ class TabletStore:
         query = f"SELECT {columns} FROM statuses WHERE t <= ? ORDER BY t DESC"
         with closing(self._database.execute(query, (at_s,))) as rows:
             value = next((row[1] for row in rows if _is_intact(row[:2], *row[2:])), None)
-        return None if value is None else msgspec.msgpack.decode(value, type=SwarmStatus)
+        return None if value is None else _decode_status(value)
 
 
 def check_database(database: sqlite3.Connection) -> None:
@@ -308,6 +302,17 @@ def _build_known_schema() -> set[str]:
 
 def _compute_checksum(values: tuple[object, ...]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(values))
+
+
+class _StatusProbe(msgspec.Struct):
+    shard_synced_s: msgspec.Raw = msgspec.Raw()
+    """Earlier statuses lack it."""
+
+
+def _decode_status(value: bytes) -> SwarmStatus:
+    if msgspec.msgpack.decode(value, type=_StatusProbe).shard_synced_s:
+        return msgspec.msgpack.decode(value, type=SwarmStatus)
+    return msgspec.convert(upgrade_status(msgspec.msgpack.decode(value)), SwarmStatus)
 
 
 def _decode_view(row: tuple[Any, ...]) -> StoredView:

@@ -9,11 +9,10 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from typing import Final
 
-import numpy as np
-
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
-from tilemesh.nodes.tablet.store import VISIT_DTYPE, StoredView, SwarmStatus
+from tilemesh.nodes.tablet.store import StoredView
+from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import CodedView, DeltaId, RestoredView
@@ -58,14 +57,12 @@ class ViewRestorer:
         self._observed_s[tile] = int(max(observed_s, 0))
 
     def load_observation_times(
-        self, rows: Iterable[StoredView], status: SwarmStatus | None
+        self, rows: Iterable[StoredView], times: TileTimes, stored_at: float
     ) -> None:
-        """A view can arrive long after its observation, so a later status has a tighter bound."""
-        visits = np.frombuffer(status.tile_visits if status else b"", VISIT_DTYPE)
+        """A view can arrive long after its observation, so `times` has a tighter bound if later."""
         for row in rows:
-            is_bounded = status and status.t >= row.t and len(visits) and visits[row.tile]
-            visit_s = int(visits[row.tile]) if is_bounded else math.inf
-            self.record_observation_time(row.tile, min(row.t, visit_s))
+            evidence_at = times.get_evidence_time(row.tile) if row.t <= stored_at else 0
+            self.record_observation_time(row.tile, min(row.t, evidence_at or math.inf))
 
     def list_deferred_tiles(self) -> list[int]:
         return [tile for queue in self._queues.values() for tile in queue.commands]

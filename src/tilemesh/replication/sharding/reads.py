@@ -2,7 +2,6 @@
 
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import ReadReply, ReadRequest, Unavailable
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.storage.shard_log import ShardLog
 from tilemesh.replication.storage.tiles import TileStore
@@ -31,14 +30,12 @@ class ReadServer:
             send_unavailable(self._context, reader, request)
             return
         view = self._tiles.read_view(request.tile, request.quality, request.held)
-        # The tablet cannot subscribe without this reply, so it precedes other shards' views.
-        is_tablet = reader == TABLET_ID
         self._context.send_message(
             reader,
             ReadReply(request.request_id, self._log.client_index, view),
-            TrafficClass.FEED if is_tablet else TrafficClass.BASE,
+            TrafficClass.BASE,
             key=("read", request.tile),
-            priority=3 if is_tablet else 2 if request.write_priority else 1,
+            priority=2 if request.write_priority else 1,
         )
 
 

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from fastapi import APIRouter
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.versions import EPOCH_STRIDE
 from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
@@ -15,13 +16,9 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, list_source_tiles
+from tilemesh.viewer.floor_warnings import find_gap_start
 from tilemesh.viewer.markers import Marker
-from tilemesh.viewer.observation import (
-    OBSERVATION_TIMEOUT_S,
-    compute_floor_observation_time,
-    find_priority_visit_time,
-    list_observation_times,
-)
+from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
 from tilemesh.viewer.verification import CLAIM
 
@@ -62,7 +59,9 @@ class Layout(ApiModel):
     silence_timeout_s: float
     """A drone that has not been heard for longer is silent."""
     observation_timeout_s: float
-    """A tile or a floor that no scout has been near for longer may have changed unnoticed."""
+    """A tile or a floor that has not been observed for longer may have changed unnoticed."""
+    epoch_stride: int
+    """A version is this times its shard's epoch, which a recovery raises, plus a count."""
     is_exploring: bool
     """The drones steer themselves, so a priority region draws scouts."""
 
@@ -75,7 +74,7 @@ class DronePosition(ApiModel):
     t: float
     """Mission time at which the drone was last heard, at `position`."""
     is_recent: bool
-    """The drone is in contact. Otherwise it has been silent since `t`."""
+    """The drone is in contact. Otherwise the tablet has not heard it since `t`."""
     is_lost: bool
     """Its frames contradict the map, so it writes nothing, and `position` is unreliable."""
     is_replica: bool
@@ -103,6 +102,12 @@ class Status(ApiModel):
     """Mission seconds per wall second, with which a client continues `t` during an outage."""
     history_start_s: float | None
     """When the oldest stored view arrived. A wiped tablet knows of no change before it."""
+    last_record_s: float | None
+    """Null, unless the tablet has no record of the 5 s before `t`. 0 if it has none before `t`."""
+    restarted_s: float | None
+    """The tablet's last restart, or the end of its last pause. It heard nothing just before."""
+    is_roster_complete: bool
+    """The tablet has listened for `silence_timeout_s`. Until then, nobody counts as silent."""
     tile_versions: list[int]
     """0 if the tablet holds no view."""
     tile_sequences: list[int]
@@ -110,15 +115,20 @@ class Status(ApiModel):
     tile_qualities: list[int]
     """0: no surface; 1: geometry; 2: finest geometry and colour."""
     tile_states: list[int]
-    """0: current; 1: stale; 2: unavailable; 3: unmapped; 4: no report yet."""
+    """0: received, as its shard last reported it; 1: stale; 2: unavailable; 3: unmapped; 4: no
+    report yet. None of them says that the building is still so; see `tile_observed_s`."""
+    outdated_tiles: list[int]
+    """Tiles of which a newer version is known to exist."""
+    unverified_tiles: list[int]
+    """Tiles that a restart may have lost or made older, and that are not fetched again yet."""
     tile_uncertainties_m: list[float]
     """The distance from its true position that 90% of the surface is within; 0 without a view."""
     tile_observed_s: list[float | None]
-    """When a scout last observed it: 0 if unknown, null without surface."""
+    """Since when scouts have seen most of its surface: 0 if unknown, null without surface."""
     floor_observed_s: list[float | None]
     """By floor, the time since which a tenth of its mapped tiles are unobserved."""
     cut_off_tiles: list[int]
-    """Tiles whose shard, floor or nearest scout is silent."""
+    """Tiles whose shard or floor is silent."""
     cut_off_floors: list[int]
     """Floors whose drones are silent or missing, or that hold tiles of a silent shard."""
     stalled_floors: list[int]
@@ -126,12 +136,12 @@ class Status(ApiModel):
     cut_off_since_s: float | None
     """The earliest last contact among `cut_off_floors`."""
     unheard_floors: list[int]
-    """Floors from which no drone has ever been heard."""
+    """Floors from which the tablet's records have no drone."""
     can_save: bool
-    """False unless two replicas are in contact and can write. No tile is current then."""
+    """False if fewer than two replicas are in contact and can write."""
     drones: list[DronePosition]
     unheard_drones: list[str]
-    """The names of the drones that the tablet has never heard."""
+    """The names of the drones of which the tablet has no record. A restart may have lost it."""
     stalled_regions: list[StalledRegion]
     markers: list[Marker]
     uncopied_marker_ids: list[int]
@@ -144,7 +154,9 @@ class Status(ApiModel):
     is_priority_region_saved: bool
     """A quorum of drones has confirmed the region, or its removal."""
     priority_visit_s: float | None
-    """When a flying scout was last heard at a priority region; compare it with the region's `t`."""
+    """Since when all mapped tiles of the region have been seen; compare it with its `t`."""
+    priority_seen_tiles: list[int]
+    """The region's tiles that have been seen since it was marked."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -180,6 +192,7 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
         verification_claim=CLAIM,
         silence_timeout_s=tablet_map.layout.silence_timeout_s,
         observation_timeout_s=OBSERVATION_TIMEOUT_S,
+        epoch_stride=EPOCH_STRIDE,
         is_exploring=tablet_map.layout.is_exploring,
     )
 
@@ -191,9 +204,10 @@ def get_status(
     """Everything that changes, without tile content. The page polls this."""
     trust = tablet_map.get_trust(snapshot)
     views = [snapshot.views.get(tile) for tile in range(tablet_map.grid.tile_count)]
-    observed_s = list_observation_times(tablet_map, snapshot)
+    status, times = snapshot.status, ObservationTimes(tablet_map.layout, snapshot)
     region = tablet_map.annotations.read_priority_region()
     marker_list = tablet_map.annotations.read_marker_list()
+    region_times = times.list_floor_times(region.floor, region.tiles) if region else {}
     return Status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
@@ -202,16 +216,18 @@ def get_status(
         has_ended=clock is None or clock.has_ended,
         speed=clock.speed if clock else 0,
         history_start_s=tablet_map.archive.get_first_view_time(),
+        last_record_s=find_gap_start(snapshot),
+        restarted_s=status.restarted_at if status else None,
+        is_roster_complete=trust.roster.is_complete,
         tile_versions=[view.version if view else 0 for view in views],
         tile_sequences=[view.sequence if view else 0 for view in views],
         tile_qualities=[view.quality if view else 0 for view in views],
         tile_states=list(trust.states),
+        outdated_tiles=trust.outdated_tiles,
+        unverified_tiles=status.unverified_tiles if status else [],
         tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],
-        tile_observed_s=observed_s,
-        floor_observed_s=[
-            compute_floor_observation_time(tablet_map, snapshot, floor)
-            for floor in tablet_map.floors
-        ],
+        tile_observed_s=list(map(times.get_tile_time, range(len(views)))),
+        floor_observed_s=list(map(times.compute_floor_time, tablet_map.floors)),
         cut_off_tiles=sorted(trust.cut_off_tiles),
         cut_off_floors=list(trust.cut_off_floors),
         stalled_floors=trust.stalled_floors,
@@ -232,9 +248,8 @@ def get_status(
         ),
         priority_region=region,
         is_priority_region_saved=tablet_map.annotations.is_priority_region_saved(),
-        priority_visit_s=find_priority_visit_time(
-            tablet_map.grid, snapshot, tablet_map.floors, region
-        ),
+        priority_visit_s=min(region_times.values(), default=None),
+        priority_seen_tiles=[n for n, t in region_times.items() if region and t and t >= region.t],
     )
 
 

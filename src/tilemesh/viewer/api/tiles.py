@@ -15,6 +15,7 @@ from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.viewer.api.dependencies import ApiModel, GuardDependency, MapDependency
 from tilemesh.viewer.atlas import TexturedMesh, bake_atlas
 from tilemesh.viewer.floor_photo import render_tile_photo
+from tilemesh.viewer.observation import ObservationTimes
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.uncertainty import find_unconstrained_axis
 
@@ -32,11 +33,13 @@ class Tile(ApiModel):
     """Digest of the tile's state at `version`, as in the run's history."""
     quality: str | None
     state: str
-    """`current`, `stale`, `unavailable`, `unmapped` or `waiting`."""
+    """`received`, `stale`, `unavailable`, `unmapped` or `waiting`."""
     is_cut_off: bool
-    """The tile's shard, its floor or its nearest scout is silent."""
+    """The tile's shard or its floor is silent."""
     cut_off_since_s: float | None
     """Mission time of the last contact with it."""
+    observed_s: float | None
+    """As in the status's `tile_observed_s`. The tile is as it was observed then."""
     received_s: float | None
     """Mission time at which the view arrived."""
     age_s: float | None
@@ -76,6 +79,7 @@ def get_tile(
         state=trust.states[tile].name.lower(),
         is_cut_off=tile in trust.cut_off_tiles,
         cut_off_since_s=trust.cut_off_tiles.get(tile),
+        observed_s=ObservationTimes(tablet_map.layout, snapshot).get_tile_time(tile),
         received_s=view.t if view else None,
         age_s=snapshot.t - view.t if view else None,
         evidence_m2=geometry.evidence_m2 if geometry else 0,

@@ -10,7 +10,8 @@ export function formatClearance(metres) {
 }
 
 export function formatArea(squareMetres) {
-  return `${Math.round(squareMetres).toLocaleString("en")} m²`;
+  const maximumFractionDigits = squareMetres < 1 ? 2 : 0;
+  return `${squareMetres.toLocaleString("en", { maximumFractionDigits })} m²`;
 }
 
 /** Rounds down, so that 100% means all. */

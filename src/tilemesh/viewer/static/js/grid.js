@@ -2,7 +2,7 @@
 
 import { state } from "./store.js";
 
-export const TileState = { CURRENT: 0, STALE: 1, UNAVAILABLE: 2, UNMAPPED: 3, WAITING: 4 };
+export const TileState = { RECEIVED: 0, STALE: 1, UNAVAILABLE: 2, UNMAPPED: 3, WAITING: 4 };
 
 /** A mapped floor surface may lie this far below its nominal level. */
 export const LEVEL_TOLERANCE_M = 0.3;

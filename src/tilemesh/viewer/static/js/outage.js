@@ -1,11 +1,11 @@
-// While the tablet does not answer, the last status ages: its time runs on and no tile is current.
+// While the tablet does not answer, the last status ages: its time runs on and every tile is stale.
 
 import { TileState } from "./grid.js";
 import { state, updateState, watchState } from "./store.js";
 
 const TICK_MS = 500;
 const AGED_STATES = {
-  [TileState.CURRENT]: TileState.STALE,
+  [TileState.RECEIVED]: TileState.STALE,
   [TileState.UNMAPPED]: TileState.UNAVAILABLE,
 };
 

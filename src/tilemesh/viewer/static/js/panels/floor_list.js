@@ -2,6 +2,7 @@
 
 import { createElement, getElement } from "../dom.js";
 import { formatCount, formatDuration, formatShare } from "../format.js";
+import { listTileFloors } from "../grid.js";
 import { getUnobservedAge } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
@@ -25,14 +26,32 @@ function createRow(floor) {
   return row;
 }
 
+/** The tablet has no record of this time, or has forgotten its contacts in a restart. */
+function isUnknown(floor) {
+  const { status, layout } = state;
+  if (!layout.is_live && status.last_record_s === 0) return true;
+  const isListening = status.restarted_s !== null && !status.is_roster_complete;
+  return isListening && status.unheard_floors.includes(floor);
+}
+
+/** A restart may have lost tiles of `floor`, so that its explored share says nothing. */
+function mayLackTiles(floor) {
+  const { unverified_tiles: tiles = [], tile_sequences: sequences } = state.status ?? {};
+  const hasNoRecord = !state.layout.is_live && state.status?.last_record_s === 0;
+  return hasNoRecord || listTileFloors(tiles.filter((tile) => !sequences[tile])).includes(floor);
+}
+
 function describeFloor(floor) {
   const { status } = state;
   const progress = state.progress?.[floor];
   if (status?.stalled_floors.includes(floor)) return "STALE";
   if (status?.cut_off_floors.includes(floor)) return "CUT OFF";
+  if (status && isUnknown(floor)) return "Unknown";
   if (status?.unheard_floors.includes(floor)) return "No contact";
   if (listNewChanges().some((change) => change.floor === floor)) return "CHANGED";
-  if (progress && !progress.has_person_route) return "No route";
+  if (progress && !progress.has_person_route) {
+    return status?.unverified_tiles.length ? "Unknown" : "No route";
+  }
   const markerCount = status?.markers.filter((marker) => marker.floor === floor).length;
   if (markerCount) return formatCount(markerCount, "marker");
   return progress ? "Has route" : "";
@@ -43,7 +62,7 @@ function updateRow(row, floor) {
   row.button.setAttribute("aria-pressed", floor === state.floor);
   row.button.classList.toggle("cut-off", state.status?.cut_off_floors.includes(floor) ?? false);
   row.button.classList.toggle("complete", isComplete);
-  if (share === undefined) row.shareText.textContent = "…";
+  if (share === undefined || mayLackTiles(floor)) row.shareText.textContent = "…";
   else row.shareText.textContent = isComplete ? "Complete" : formatShare(share);
   const ageS = state.status && getUnobservedAge([state.status.floor_observed_s[floor]]);
   row.ageText.textContent = ageS ? `${formatDuration(ageS)} ago` : "";

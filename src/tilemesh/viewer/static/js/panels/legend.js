@@ -3,6 +3,7 @@
 import { createElement, getElement } from "../dom.js";
 import { state, watchState } from "../store.js";
 import {
+  AGE_BANDS,
   CUT_OFF_TINT,
   HEADROOM_BANDS,
   TRUST_STYLES,
@@ -42,7 +43,7 @@ function listAreas() {
       ...["hole", "blocked", "unknown"].map(getSpace),
       cutOff,
     ],
-    trust: [...TRUST_STYLES, ...backdrop],
+    trust: [...AGE_BANDS, ...Object.values(TRUST_STYLES), ...backdrop],
     uncertainty: [...UNCERTAINTY_BANDS, ...backdrop],
     photo: [...["hole", "blocked", "unknown"].map(getSpace), cutOff],
     scene: [

@@ -1,21 +1,67 @@
 // Banners for everything that limits how far the map can be trusted.
 
 import { createElement, getElement, updateChildren } from "../dom.js";
-import { formatCount, formatDuration, formatFloors } from "../format.js";
+import { formatClock, formatCount, formatDuration, formatFloors } from "../format.js";
 import { TileState, listTileFloors } from "../grid.js";
-import { getUnobservedAge } from "../observation.js";
+import { describeListeningStart, getUnobservedAge } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 
+function describeSilence(status) {
+  return status.cut_off_since_s === status.restarted_s
+    ? `since ${describeListeningStart()}`
+    : `for ${formatDuration(status.t - status.cut_off_since_s)}`;
+}
+
+function* listSilentScoutNotices(status) {
+  const scouts = status.drones.filter((drone) => !drone.is_recent && !drone.is_replica);
+  if (scouts.length) {
+    const floors = [...new Set(scouts.map(({ floor }) => floor))].sort((a, b) => a - b);
+    yield [
+      "silent",
+      `${formatCount(scouts.length, "silent scout")}, last heard on ${formatFloors(floors)}. ` +
+        "What they have not sent is not on the map.",
+    ];
+  }
+  if (status.restarted_s !== null && status.unheard_drones.length) {
+    const drones = formatCount(status.unheard_drones.length, "drone");
+    yield [
+      "silent",
+      `${drones} not heard since ${describeListeningStart()}, with no record of where.`,
+    ];
+  }
+}
+
+/** Until a drone falls silent, a partition cannot be told from a floor that none has reached. */
+function* listUnheardFloorNotices(status) {
+  const floors = status.unheard_floors.filter((floor) => !status.cut_off_floors.includes(floor));
+  if (!floors.length) return;
+  const causes = status.restarted_s === null ? "not reached yet, or cut off" : "no drone is there";
+  yield [
+    "no-contact",
+    `No contact with ${formatFloors(floors)} in the ` +
+      `${formatDuration(status.t - (status.restarted_s ?? 0))} since ` +
+      `${describeListeningStart()}: ${causes}.`,
+  ];
+}
+
 function* listContactNotices(status) {
+  if (!status.is_roster_complete) {
+    if (status.restarted_s === null) return;
+    yield [
+      "restart",
+      `The tablet restarted at ${formatClock(status.restarted_s)}. ` +
+        "Drones and floors that it has not heard since are unknown.",
+    ];
+    return;
+  }
   const { stalled_floors: stalledFloors } = status;
   const silentFloors = status.cut_off_floors.filter((floor) => !stalledFloors.includes(floor));
   if (silentFloors.length) {
-    const floors = formatFloors(silentFloors);
-    const duration = formatDuration(status.t - status.cut_off_since_s);
     yield [
       "cut-off",
-      `Cut off: ${floors}. No radio contact for ${duration}. The map there may be out of date.`,
+      `Cut off: ${formatFloors(silentFloors)}. No radio contact ${describeSilence(status)}. ` +
+        "The map there may be out of date.",
     ];
   }
   if (stalledFloors.length) {
@@ -33,6 +79,8 @@ function* listContactNotices(status) {
         : "The replicas' disks are full or failing.";
     yield ["error", `${cause} An update needs two copies, so nothing new can be saved.`];
   }
+  yield* listUnheardFloorNotices(status);
+  yield* listSilentScoutNotices(status);
 }
 
 function* listNotices() {
@@ -50,6 +98,11 @@ function* listNotices() {
     yield ["error", "The tablet's radio is not responding. The map is frozen."];
   }
   if (!status) return;
+  if (!layout.is_live && status.last_record_s !== null) {
+    const map = status.last_record_s ? ` This is the map of ${formatClock(status.last_record_s)}.` : "";
+    yield ["restart", `No record of this time: the tablet was down, or the record was lost.${map}`];
+    return;
+  }
   if (status.storage_failure) {
     yield [
       "error",
@@ -78,7 +131,7 @@ function* listNotices() {
   } else if (
     scouts.length &&
     scouts.every((drone) => drone.is_landed) &&
-    status.tile_states.includes(TileState.CURRENT)
+    status.tile_versions.some(Boolean)
   ) {
     yield ["landed", "The scouts have landed, so changes go unseen. Priority sends them again."];
   } else if (unobservedFloors.length && layout.is_exploring) {
@@ -103,22 +156,12 @@ function* listNotices() {
     const tiles = formatCount(state.rolledBackTileCount, "tile");
     yield ["rollback", `The tablet restarted with older data and is fetching ${tiles} again.`];
   }
-  // Until a drone falls silent, a partition cannot be told from a floor that none has reached.
-  const overdueFloors = status.unheard_floors.filter(
-    (floor) => status.t > layout.silence_timeout_s && !status.cut_off_floors.includes(floor),
-  );
-  if (overdueFloors.length) {
-    yield [
-      "no-contact",
-      `No contact with ${formatFloors(overdueFloors)} in the ${formatDuration(status.t)} ` +
-        "since the launch: not reached yet, or cut off.",
-    ];
-  }
   const waitingFloors = listTileFloors(
     [...status.tile_states.keys()].filter((tile) => status.tile_states[tile] === TileState.WAITING),
-  ).filter((floor) => !overdueFloors.includes(floor));
+  ).filter((floor) => !(status.is_roster_complete && status.unheard_floors.includes(floor)));
   if (waitingFloors.length) {
-    yield ["waiting", `Waiting for a first report from ${formatFloors(waitingFloors)}.`];
+    const since = status.restarted_s === null ? "" : ` since ${describeListeningStart()}`;
+    yield ["waiting", `Waiting for a first report from ${formatFloors(waitingFloors)}${since}.`];
   }
 }
 

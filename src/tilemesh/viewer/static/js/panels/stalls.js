@@ -48,7 +48,7 @@ async function approveRecovery(id) {
 /** A restarted tablet lists no stall until it has surveyed the replicas again. */
 function describeUnlistedRegion({ tiles, hadOutage }) {
   const hasAnswered = (tile) =>
-    [TileState.CURRENT, TileState.UNMAPPED].includes(state.status.tile_states[tile]);
+    [TileState.RECEIVED, TileState.UNMAPPED].includes(state.status.tile_states[tile]);
   if (hadOutage && !tiles.some(hasAnswered)) return "Waiting for its replicas to confirm the map…";
   return "No longer stalled.";
 }

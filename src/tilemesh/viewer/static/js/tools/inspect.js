@@ -10,9 +10,15 @@ import {
   createStack,
   updateChildren,
 } from "../dom.js";
-import { formatArea, formatClearance, formatDuration, formatShare } from "../format.js";
+import { formatArea, formatClearance, formatClock, formatDuration, formatShare } from "../format.js";
 import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.js";
 import { formatLabel, listAllVersions } from "../markers.js";
+import {
+  describeListeningStart,
+  formatObservation,
+  formatVersion,
+  getStateName,
+} from "../observation.js";
 import { findDeckSide, findMarkerSide, isOnPlan, readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
@@ -27,7 +33,6 @@ const QUALITY_LABELS = {
   full: "Finest, in colour",
 };
 const SPACE_VARIANTS = { free: "good", hole: "bad", blocked: "bad" };
-const STATE_NAMES = Object.keys(TileState).map((name) => name.toLowerCase());
 
 function formatAge(t) {
   return formatDuration(Math.max(0, state.status.t - t));
@@ -42,12 +47,16 @@ function describeState(tile, stateName) {
     }
     return ["warning", `This part of the building is cut off: no radio contact for ${age}.`];
   }
+  const observedS = state.status.tile_observed_s[tile.tile];
+  const seen = observedS ? `As observed at ${formatClock(observedS)}. ` : "";
+  const since = state.status.restarted_s === null ? "yet" : `since ${describeListeningStart()}`;
   return {
-    current: ["good", "Nothing newer has been announced."],
-    stale: ["warning", "A newer version may exist and has not arrived."],
+    received: ["", `${seen}Later changes are not on the map.`],
+    outdated: ["warning", `${seen}A newer version is on its way.`],
+    stale: ["warning", `${seen}Its replicas have not confirmed that this is their newest version.`],
     unavailable: ["bad", "This tile has not reached the tablet."],
-    unmapped: ["", "No drone has mapped this tile."],
-    waiting: ["", "No report has come from here yet."],
+    unmapped: ["", "Its replicas have nothing for this tile."],
+    waiting: ["", `No report has come from here ${since}.`],
   }[stateName];
 }
 
@@ -71,19 +80,18 @@ async function fetchTile(tileId, previous) {
 /** The state and the ages come from the status, which keeps ageing during an outage. */
 function createTileCard(tile) {
   if (tile.failure) {
-    const version = createDefinitionList({ Version: tile.version });
+    const version = createDefinitionList({ Version: formatVersion(tile.version) });
     return createCard("bad", `Tile ${tile.tile}: unavailable`, createHint(tile.failure), version);
   }
-  const stateName = STATE_NAMES[state.status.tile_states[tile.tile]];
+  const stateName = getStateName(tile.tile);
   const [variant, explanation] = describeState(tile, stateName);
   const cells = tile.cells.flat(2);
   const uncertaintyM = state.status.tile_uncertainties_m[tile.tile];
   const observedS = state.status.tile_observed_s[tile.tile];
-  const observedText = observedS ? `${formatAge(observedS)} ago` : "Unknown";
   const definitions = createDefinitionList({
-    Version: tile.version,
+    Observed: observedS === null ? null : formatObservation(observedS),
+    Version: formatVersion(tile.version),
     Received: tile.version ? `${formatAge(tile.received_s)} ago` : null,
-    "Scout nearby": observedS === null ? null : observedText,
     Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
     "Space seen": formatShare(cells.filter(Boolean).length / cells.length),
     Accuracy: uncertaintyM ? `±${uncertaintyM} m, if the odometry is as declared` : null,
@@ -144,7 +152,7 @@ function createFloorCard() {
     Mapped: formatArea(progress.mapped_area_m2),
     Walkable: formatArea(progress.walkable_area_m2),
     Holes: formatArea(progress.hole_area_m2),
-    "Current tiles": `${countTiles(TileState.CURRENT)} of ${tiles.length}`,
+    "Received tiles": `${countTiles(TileState.RECEIVED)} of ${tiles.length}`,
     "Stale tiles": countTiles(TileState.STALE),
     "Unavailable tiles": countTiles(TileState.UNAVAILABLE),
   });

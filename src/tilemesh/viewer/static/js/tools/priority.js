@@ -11,6 +11,7 @@ import {
   updateChildren,
 } from "../dom.js";
 import { formatClock } from "../format.js";
+import { describeListeningStart } from "../observation.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
 
@@ -32,16 +33,20 @@ async function writeRegion(region) {
   return isWritten;
 }
 
-/** Returns the card's variant, and whether a scout has looked at the region since it was marked. */
+/** Returns the card's variant, and whether scouts have seen the region since it was marked. */
 function describeVisit(region) {
   const { drones, priority_visit_s: visitS } = state.status;
+  const markTime = formatClock(region.t);
+  if (visitS >= region.t) return ["", `Every mapped tile has been seen since ${markTime}.`];
+  if (!state.status.is_roster_complete) {
+    return ["warning", `The scouts are unknown since ${describeListeningStart()}.`];
+  }
   const overlapsRegion = ({ floors, minimum, maximum }) =>
     floors.includes(region.floor) &&
     [0, 1].every((i) => minimum[i] <= region.maximum[i] && region.minimum[i] < maximum[i]);
   if (!state.status.can_save || state.status.stalled_regions.some(overlapsRegion)) {
     return ["bad", "Nothing that a scout sees there can be saved."];
   }
-  if (visitS > region.t) return ["good", `A scout was there at ${formatClock(visitS)}.`];
   const scouts = drones.filter((drone) => drone.is_recent && !drone.is_relay && !drone.is_lost);
   if (!scouts.length) return ["bad", "Nobody can go: no scout is in contact."];
   if (scouts.every((drone) => drone.flight_s === 0)) {
@@ -51,23 +56,22 @@ function describeVisit(region) {
     return ["bad", "Nobody can go: no scout with flight time has a working camera."];
   }
   const prospect = state.layout.is_exploring ? "" : " Planned flights are not redirected.";
-  return ["warning", `No scout has been there since ${formatClock(region.t)}.${prospect}`];
+  return ["warning", `Parts have not been seen since the mark at ${markTime}.${prospect}`];
 }
 
 function createRegionCard(region) {
   const [variant, visit] = describeVisit(region);
-  const { tile_versions: versions, tile_qualities: qualities } = state.status;
+  const { priority_seen_tiles: seenTiles, tile_qualities: qualities } = state.status;
   const isPending = !state.status.is_priority_region_saved;
-  const countTiles = (predicate) =>
-    `${region.tiles.filter(predicate).length} of ${region.tiles.length}`;
+  const formatTiles = (tiles) => `${tiles.length} of ${region.tiles.length} tiles`;
   return createCard(
     variant,
     region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`,
     createHint(visit),
     isPending && createHint("Pending: the drones have no copy of this request yet."),
     createDefinitionList({
-      "Tiles received": countTiles((tile) => versions[tile] > 0),
-      "At finest detail": countTiles((tile) => qualities[tile] === FULL_QUALITY),
+      "Seen since the mark": formatTiles(seenTiles),
+      "At finest detail": formatTiles(seenTiles.filter((tile) => qualities[tile] === FULL_QUALITY)),
     }),
   );
 }

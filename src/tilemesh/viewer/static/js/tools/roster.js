@@ -2,6 +2,7 @@
 
 import { createCard, createElement, createHint, createStack, updateChildren } from "../dom.js";
 import { formatClock } from "../format.js";
+import { describeListeningStart } from "../observation.js";
 import { state, updateState, watchState } from "../store.js";
 import { showPoint } from "../views/stage.js";
 
@@ -24,7 +25,7 @@ function selectNearestDrone({ floor, position: [x, y] }) {
 /** The text holds no age or moving position, since a row that changes loses a tap in progress. */
 function createRow({ name, floor, position: [x, y], t, is_recent: isRecent, flight_s: flightS }) {
   const battery = flightS && flightS < LOW_BATTERY_S ? ". Under a minute of flight left" : "";
-  const details = isRecent ? battery : `, x ${x}, y ${y} m. Silent since ${formatClock(t)}`;
+  const details = isRecent ? battery : `, x ${x}, y ${y} m. Last heard at ${formatClock(t)}`;
   return createElement(
     "button",
     { className: "row", onclick: () => showDrone(name) },
@@ -56,11 +57,14 @@ export function createRosterTool() {
     if (state.tool !== "roster") return;
     const silentDrones = drones.filter((drone) => !drone.is_recent);
     updateChildren(lost, createGroup("warning", "Position lost, not mapping", lostDrones));
-    updateChildren(silent, createGroup("bad", "Silent", silentDrones));
+    const { is_roster_complete: isComplete } = state.status;
+    const unheardTitle = `${isComplete ? "Not heard" : "Unknown"} since ${describeListeningStart()}`;
+    const [variant, title] = isComplete ? ["bad", "Silent"] : ["warning", unheardTitle];
+    updateChildren(silent, createGroup(variant, title, silentDrones));
     updateChildren(
       unheard,
       names.length &&
-        createCard("warning", `Never heard: ${names.length}`, createHint(names.join(", "))),
+        createCard("warning", `${unheardTitle}: ${names.length}`, createHint(names.join(", "))),
     );
     updateChildren(spent, createGroup("warning", "Battery spent, radio on", spentDrones));
     const locatedDrones = recentDrones.filter((drone) => !drone.is_lost);

@@ -154,7 +154,7 @@ function* listWarnings(route, target) {
     yield "Passes beside or under a place where the building has changed.";
   }
   const staleCount = route.tiles.filter(
-    (tile) => state.status.tile_states[tile] !== TileState.CURRENT,
+    (tile) => state.status.tile_states[tile] !== TileState.RECEIVED,
   ).length;
   if (staleCount) yield `Crosses ${formatCount(staleCount, "stale tile")}.`;
 }

@@ -12,14 +12,21 @@ export const HEADROOM_BANDS = [
   { minimumDm: 1, label: "Under 1.3 m", color: "#f58518" },
 ];
 
-/** Indexed by tile state. A column of tiles shows the state with the highest `severity`. */
-export const TRUST_STYLES = [
-  { label: "Current", color: "#1fb85a59", severity: 0 },
-  { label: "Stale", color: "#ffb3008c", severity: 3 },
-  { label: "Unavailable", color: "#c4001a99", severity: 4 },
-  { label: "Not mapped yet", color: "#1b202866", severity: 1 },
-  { label: "No report yet", color: "#2b6fe073", severity: 2 },
+/** A column of tiles takes the first band whose maximum its oldest observation does not exceed. */
+export const AGE_BANDS = [
+  { maximumS: 60, label: "Seen under 1 min ago", color: "#ffffff00" },
+  { maximumS: 300, label: "Seen 1 to 5 min ago", color: "#ffe08a80" },
+  { maximumS: Infinity, label: "Seen earlier", color: "#b8860b8c" },
 ];
+
+/** What is outstanding covers the age. A column of tiles takes the first that any tile has. */
+export const TRUST_STYLES = {
+  unavailable: { label: "Unavailable", color: "#c4001a99" },
+  outdated: { label: "Newer version on its way", color: "#f56a00a6" },
+  stale: { label: "No word from its replicas", color: "#9c27d073" },
+  waiting: { label: "No report yet", color: "#2b6fe073" },
+  unmapped: { label: "Not mapped yet", color: "#1b202866" },
+};
 
 /** A column of tiles takes the first band whose maximum it does not exceed. */
 export const UNCERTAINTY_BANDS = [

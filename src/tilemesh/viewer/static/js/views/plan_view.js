@@ -7,12 +7,15 @@ import {
   getTileOrigin,
   listColumnTiles,
 } from "../grid.js";
+import { formatDuration } from "../format.js";
+import { formatVersion, getStateName } from "../observation.js";
 import { findDeckSide, isDeckPlan, isUnverified, readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { createFrameTask } from "../tasks.js";
 import { beginDrawing } from "./canvas.js";
 import { FloorPhoto } from "./floor_photo.js";
 import {
+  AGE_BANDS,
   CUT_OFF_TINT,
   HEADROOM_BANDS,
   TRUST_STYLES,
@@ -42,13 +45,22 @@ const PHOTO_ALPHAS = { underPhoto: { blocked: 255, hole: 255 }, photo: { hole: 1
 const UNVERIFIED_VIEWS = ["access", "headroom"];
 const MAX_ZOOM = 24;
 const MIN_LABELLED_TILE_PX = 30;
+const MIN_DETAILED_TILE_PX = 48;
 
 function getTrustStyle(tiles) {
-  const { tile_states: states, tile_versions: versions } = state.status;
-  const getStyle = (tile) => TRUST_STYLES[states[tile]];
-  const tile = tiles.toSorted((a, b) => getStyle(a).severity - getStyle(b).severity).at(-1);
-  if (tile === undefined) return null;
-  return { color: getStyle(tile).color, text: versions[tile] && `v${versions[tile]}` };
+  if (!tiles.length) return null;
+  const { t, tile_observed_s: timesS, tile_versions: versions } = state.status;
+  const names = tiles.map(getStateName);
+  const name = Object.keys(TRUST_STYLES).find((key) => names.includes(key));
+  const [oldest] = tiles.filter((n) => timesS[n] !== null).sort((a, b) => timesS[a] - timesS[b]);
+  if (oldest === undefined) return name ? TRUST_STYLES[name] : { color: AGE_BANDS[0].color };
+  const ageS = timesS[oldest] ? Math.max(0, t - timesS[oldest]) : Infinity;
+  const band = AGE_BANDS.find(({ maximumS }) => ageS <= maximumS);
+  return {
+    color: (name && name !== "unmapped" ? TRUST_STYLES[name] : band).color,
+    text: ageS < Infinity ? formatDuration(ageS) : "?",
+    detail: `v${formatVersion(versions[oldest])}`,
+  };
 }
 
 function getUncertaintyStyle(tiles) {
@@ -216,7 +228,10 @@ export class PlanView {
     context.fillRect(left, top, width, height);
     context.strokeRect(left, top, width, height);
     if (width < MIN_LABELLED_TILE_PX || !style.text) return;
-    drawText(context, [left + width / 2, top + height / 2], style.text, 13);
+    const [x, y] = [left + width / 2, top + height / 2];
+    const hasDetail = style.detail && width >= MIN_DETAILED_TILE_PX;
+    drawText(context, [x, hasDetail ? y - 8 : y], style.text, 13);
+    if (hasDetail) drawText(context, [x, y + 9], style.detail, 11);
   }
 
   #drawOpenings(context) {
