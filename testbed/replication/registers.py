@@ -29,7 +29,7 @@ from tilemesh.viewer.annotations import AnnotationStore, DeletedMarkerError
 TABLET_IDS = (0, 2000)
 _STEP_S = 0.5
 _FAULT_WEIGHTS = {"crash": 1, "wipe": 2, "rollback": 1, "destroy": 1, "tablet": 2, "spare": 1}
-_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 3, "backup": 1}
+_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 3, "backup": 1, "compound": 2}
 
 
 class _Plan(MissionPlan, frozen=True):
@@ -242,11 +242,14 @@ class _Workload:
                     name = entry.key, marker.revision
                     assert self._revision_texts.setdefault(name, texts) == texts, "revision"
 
-    def inject_fault(self):
+    def inject_fault(self, kind=None):
         cluster, generator = self.cluster, self.random
         members = generator.choice(cluster.tablets).client.configurations[-1].members
-        (kind,) = generator.choices(list(_FAULT_WEIGHTS), list(_FAULT_WEIGHTS.values()))
-        if kind in ("crash", "wipe", "rollback", "destroy"):
+        kind = kind or generator.choices(list(_FAULT_WEIGHTS), list(_FAULT_WEIGHTS.values()))[0]
+        if kind == "compound":
+            for part in ("wipe", "tablet", "partition"):
+                self.inject_fault(part)
+        elif kind in ("crash", "wipe", "rollback", "destroy"):
             for node_id in generator.sample(members, generator.randint(1, 3)):
                 self._fail_holder(node_id, kind)
         elif kind == "tablet":

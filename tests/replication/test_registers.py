@@ -141,6 +141,21 @@ def test_reply_from_before_a_holders_installation_completes_no_read():
     assert not has_read(cluster)
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_holders_are_replaced_and_verified_while_writes_never_pause(seed):
+    cluster = Cluster(seed, loss=0.1)
+    cluster.run_for(20)
+    destroyed_id, wiped_id = get_members(cluster)[:2]
+    del cluster.holders[destroyed_id]
+    cluster.start_holder(wiped_id, cluster.create_database())
+    for index in range(80):
+        add_marker(cluster, str(index), index % 2)
+        cluster.run_for(0.5)
+    (configuration,) = cluster.tablets[0].client.configurations
+    assert destroyed_id not in configuration.members
+    assert all(cluster.holders[node_id]._is_verified for node_id in configuration.members)
+
+
 def test_corrupt_record_is_restored_and_its_holder_does_not_vote_meanwhile():
     cluster = Cluster(1, replica_count=3, loss=0)
     cluster.isolated_ids = {3, 2000}

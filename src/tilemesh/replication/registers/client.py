@@ -77,7 +77,7 @@ class RegisterClient:
         self._failed_ids: set[int] = set()
         self._selection_at = now
         self._probe_at = math.inf
-        """Before a proposal, each session sends a request after this time."""
+        """Before a proposal or an installation, each session sends a request after this time."""
 
     def merge_writes(self, writes: Mapping[bytes, Write]) -> None:
         """`writes` is by id."""
@@ -133,7 +133,7 @@ class RegisterClient:
     def _join_configurations(self, configurations: Configurations) -> None:
         joined = join_configurations(self.configurations, configurations)
         if joined != self.configurations:
-            self.configurations, self._selected_ids = joined, ()
+            self.configurations, self._selected_ids, self._probe_at = joined, (), math.inf
 
     def _list_polled_ids(self) -> set[int]:
         return {*self._selected_ids, *(n for c in self.configurations for n in c.members)}
@@ -198,10 +198,10 @@ class RegisterClient:
         readers = self._select_sessions(
             now, lambda s: _is_read(s) and bool(s.reply and target in s.reply.configurations)
         )
-        writers = {n: session for n, session in readers.items() if self._holds_all(session)}
-        if self._has_quorum(now, readers, self.configurations) and self._has_quorum(
-            now, writers, (target,)
-        ):
+        if self._probe_at == math.inf and self._has_quorum(now, readers, self.configurations):
+            self._probe_at = now
+        writers = self._select_sessions(now, lambda s: s.caught_up_at > self._probe_at)
+        if self._has_quorum(now, writers, (target,)):
             self._join_configurations((target,))
 
     def _propose_members(self, now: float) -> None:
@@ -212,7 +212,7 @@ class RegisterClient:
             self._selection_at = now + _SELECTION_INTERVAL_S
             self._select_members(now, target.members)
         ready_sessions = self._select_sessions(
-            now, lambda s: s.is_verified and s.can_store and self._holds_all(s)
+            now, lambda s: s.is_verified and s.can_store and now - s.caught_up_at < LEASE_S
         )
         survivors = (Candidate(n, 0, 0) for n in target.members if n not in self._failed_ids)
         options = [select_holders(self._plan, survivors)] if self._failed_ids else []
@@ -230,7 +230,6 @@ class RegisterClient:
         )
         if probed.keys() >= set(members) and self.full_read_at >= self._probe_at:
             self._join_configurations((target, Configuration(target.epoch + 1, members)))
-            self._probe_at = math.inf
 
     def _select_members(self, now: float, members: tuple[int, ...]) -> None:
         """Only the first tablet moves working holders, since two would undo each other's moves."""
@@ -272,20 +271,23 @@ class RegisterClient:
         idle_s = now - session.requested_at
         sequences = self._list_fetched_sequences(now, session) if session.is_listed else ()
         missing_ids = sorted(self.registers.writes.keys() - session.held_ids)
+        missing_count = len(missing_ids)
         if not (session.is_listed and reply.can_store):
             missing_ids = []
         elif idle_s < _DERIVED_PAGE_INTERVAL_S:
             missing_ids = list(filter(is_operator_state, missing_ids))
+        page = take_page(self.registers.writes[write_id] for write_id in missing_ids)
+        session.has_full_request = len(page) == missing_count
         is_verified = (
             not reply.is_verified
             and self.full_read_at >= session.incarnation_at + LEASE_S
-            and self._holds_all(session)
+            and session.has_full_request
         )
         has_updates = reply.can_store and (
             is_verified or reply.configurations != self.configurations
         )
         is_due = idle_s >= POLL_INTERVAL_S or not session.is_listed or has_updates
-        is_due |= session.requested_at < self._probe_at <= now
+        is_due |= session.requested_at <= self._probe_at < now
         if not (is_due or sequences or missing_ids):
             return None
         self._request_id += 1
@@ -296,7 +298,7 @@ class RegisterClient:
             is_verified,
             session.cursor,
             sequences,
-            take_page(self.registers.writes[write_id] for write_id in missing_ids),
+            page,
         )
 
     def _list_fetched_sequences(self, now: float, session: Session) -> tuple[int, ...]:

@@ -106,7 +106,7 @@ class Holder:
                 (),
                 (),
             )
-        self._is_verified |= request.is_verified and configurations == joined
+        self._is_verified |= request.is_verified and can_store
         return RegisterReply(
             request.request_id,
             configurations,

@@ -31,7 +31,7 @@ class RegisterRequest(Message, frozen=True, tag=93):
     incarnation: Unsigned | None = None
     """The fields below apply only to this incarnation of the holder."""
     is_verified: bool = False
-    """The incarnation has everything that an earlier one may have confirmed."""
+    """With `writes`, it has everything that an earlier incarnation may have confirmed."""
     cursor: Unsigned = 0
     """The highest sequence number that the holder has listed."""
     fetched_sequences: tuple[Unsigned, ...] = ()

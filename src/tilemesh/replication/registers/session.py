@@ -23,12 +23,16 @@ class Session:
     """Is repeated unchanged until its reply arrives."""
     requested_at: float = -math.inf
     """When the latest request was first sent."""
+    has_full_request: bool = False
+    """The latest request carried every write that the holder lacked."""
     retry_at: float = -math.inf
     reply: RegisterReply | None = None
     confirmed_at: float = -math.inf
     """`requested_at` of the request that `reply` answers."""
     incarnation_at: float = math.inf
     """When the incarnation's first reply arrived, which is after its boot."""
+    caught_up_at: float = -math.inf
+    """The incarnation holds every write that the tablet had at this time."""
     cursor: int = 0
     held_ids: set[bytes] = field(default_factory=set)
     """Of the writes that the incarnation holds, unless it holds a superseding one."""
@@ -61,8 +65,11 @@ class Session:
     def record_reply(self, now: float, reply: RegisterReply) -> None:
         if self.reply is None or reply.incarnation != self.reply.incarnation:
             self.incarnation_at, self.cursor, self.held_ids, self.unknown_ids = now, 0, set(), {}
+            self.caught_up_at = -math.inf
         elif self.request and reply.can_store:
             self.held_ids.update(write.compute_id() for write in self.request.writes)
+            if self.has_full_request:
+                self.caught_up_at = self.requested_at
         self.request, self.reply, self.confirmed_at = None, reply, self.requested_at
         if reply.can_store:
             self.working_at = now
