@@ -33,3 +33,5 @@ a rolled-back tablet no longer replaces an edit that it has not seen: that retur
 A tablet that was only cut off serves its older map and lacks a spare's markers until it has contact. It cannot tell this from an outage
 without a spare, where a refusal would take routes away from the rescuers who hold the only tablet. The page does show the outage.
 `test_cut_off_tablet_says_that_a_spare_may_have_added_markers` is an expected failure.
+
+[The registers](../decisions/operator-registers.md) have since replaced this mechanism.

@@ -19,3 +19,5 @@ could go into the marker's history, but that record can arrive without the secon
 text. In 200 random merges of three disks with outdated copies, replaced texts that stayed fell from 259 to 217; none of 700 lost a text.
 
 **Tests.** `tests/viewer/test_repeated_marker_writes.py`, with the expected failure `test_repeated_edit_does_not_return_on_the_other_disk`.
+
+[The registers](../decisions/operator-registers.md) have since replaced this mechanism.

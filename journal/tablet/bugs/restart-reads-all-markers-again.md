@@ -9,3 +9,5 @@
 **Not fixed.** Digests of key ranges would bound the read, but change the protocol. No answer is wrong, and the wait is announced.
 
 **Test.** `test_restarted_tablet_does_not_read_the_markers_that_it_has`, an expected failure.
+
+[The registers](../decisions/operator-registers.md) have since replaced this mechanism.
