@@ -4,6 +4,7 @@ from playwright.sync_api import expect
 
 from testbed.browser import wait_until
 from testbed.viewer.swarm import SteppedSwarm, build_small_world
+from tilemesh.replication.raft.leader import Leader
 
 FAULTS = """
 [[faults]]
@@ -81,5 +82,23 @@ def test_lone_survivor_stays_stalled_and_the_dialog_reopens_unarmed(open_page, t
         swarm.advance_to(swarm.t + 60)
         expect(row).to_contain_text("Nothing can be saved until a second replica is in range.")
         expect(tablet.page.locator("#stall-banner")).to_contain_text("Stalled: 5 regions")
+    finally:
+        swarm.stop()
+
+
+def test_page_says_while_acknowledgements_are_withheld(open_page, tmp_path, monkeypatch):
+    copy_floors = [0]
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: copy_floors)
+    swarm = SteppedSwarm(build_small_world(tmp_path, 2000, ""), tmp_path / "run")
+    try:
+        swarm.advance_to(50)
+        tablet = open_page(swarm.endpoint.url)
+        status, notice = tablet.fetch_json("status"), tablet.page.locator("#notices .withheld")
+        assert (status["withheld_floors"], status["stalled_regions"]) == ([0, 1], [])
+        assert any(status["tile_versions"])
+        expect(notice).to_contain_text("one collapse could destroy every saved copy")
+        copy_floors.append(1)
+        swarm.advance_to(70)
+        expect(notice).to_have_count(0)
     finally:
         swarm.stop()

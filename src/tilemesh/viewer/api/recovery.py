@@ -1,5 +1,6 @@
 """Regions whose shard has stopped, and the operator's recovery of one."""
 
+from collections.abc import Collection
 from typing import Annotated, Literal
 
 import msgspec
@@ -14,6 +15,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
+from tilemesh.viewer.tablet_map import TabletMap
 
 router = APIRouter(tags=["recovery"])
 
@@ -46,6 +48,12 @@ class StalledRegion(ApiModel):
     is_approved: bool
 
 
+def list_shard_floors(tablet_map: TabletMap, shards: Collection[int]) -> list[int]:
+    tiles = np.flatnonzero(np.isin(tablet_map.layout.tile_shards, list(shards))).tolist()
+    layers = {tablet_map.grid.get_tile_index(tile)[2] for tile in tiles}
+    return [floor.index for floor in tablet_map.floors if layers.intersection(floor.layers)]
+
+
 @router.get("/stalled-regions")
 def list_stalled_regions(
     tablet_map: MapDependency, snapshot: UnverifiedSnapshotDependency
@@ -61,12 +69,11 @@ def list_stalled_regions(
             stalls[shard] = {"shard": shard, "since_s": since_s, "cause": "failing_disks"}
     for shard, stall in sorted(stalls.items()):
         tiles = [t for t, owner in enumerate(tablet_map.layout.tile_shards) if owner == shard]
-        layers = {grid.get_tile_index(tile)[2] for tile in tiles}
         origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
         regions.append(
             StalledRegion(
                 tiles=tiles,
-                floors=[f.index for f in tablet_map.floors if layers.intersection(f.layers)],
+                floors=list_shard_floors(tablet_map, [shard]),
                 minimum=origins.min(axis=0).tolist(),
                 maximum=(origins.max(axis=0) + grid.tile_size_m).tolist(),
                 is_approved=stall.get("recovery_id") in tablet_map.annotations.read_recovery_ids(),

@@ -13,7 +13,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     TileSnapshotDependency,
 )
-from tilemesh.viewer.api.recovery import StalledRegion, list_stalled_regions
+from tilemesh.viewer.api.recovery import StalledRegion, list_shard_floors, list_stalled_regions
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, list_source_tiles
 from tilemesh.viewer.floor_warnings import find_gap_start
@@ -143,6 +143,8 @@ class Status(ApiModel):
     unheard_drones: list[str]
     """The names of the drones of which the tablet has no record. A restart may have lost it."""
     stalled_regions: list[StalledRegion]
+    withheld_floors: list[int]
+    """Floors whose updates arrive, but are not acknowledged: one collapse could take all copies."""
     markers: list[Marker]
     uncopied_marker_ids: list[int]
     """The markers whose current revision no quorum of drones has confirmed."""
@@ -240,6 +242,7 @@ def get_status(
         ],
         unheard_drones=trust.roster.unheard_names,
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
+        withheld_floors=list_shard_floors(tablet_map, status.withheld_shards if status else ()),
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
         may_lack_markers=marker_list.is_damaged or snapshot.may_lack_markers,

@@ -79,6 +79,13 @@ function* listContactNotices(status) {
         : "The replicas' disks are full or failing.";
     yield ["error", `${cause} An update needs two copies, so nothing new can be saved.`];
   }
+  if (status.withheld_floors.length) {
+    yield [
+      "withheld",
+      `Updates of ${formatFloors(status.withheld_floors)} arrive, but one collapse could destroy ` +
+        "every saved copy. The scouts keep theirs until the replicas spread over the floors.",
+    ];
+  }
   yield* listUnheardFloorNotices(status);
   yield* listSilentScoutNotices(status);
 }
