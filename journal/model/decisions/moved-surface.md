@@ -56,3 +56,35 @@ The rim test removed the one false area among 24 passes over gentle slopes in th
 **A marginal test.** Without the cover vote, a slope of 40% lost 22% of its area to a camera in its own plane, and the test allows 10%. Over 14 seeds
 the old code failed 3 (once keeping only 26%) and the new code 2. The cause was older: a slope that is estimated from a view's steps is off by about
 0.15, so an edge-on view did not count as one. Allowing for that error keeps at least 93% in all 14.
+
+**On seeds that were not used for tuning,** after 60 s, with fractions capped at 1:
+
+| Move and poses | Faces | Mean | Worst |
+|---|---|---|---|
+| 0.1 m | 18 | 0.96 | 0.65 |
+| 0.2 m | 9 | 1.00 | 0.97 |
+| 0.1 m, pose noise of 0.04 m (twice the default) | 9 | 0.98 | 0.90 |
+| 0.1 m, drift of 0.01 m/√s | 9 | 0.86 | 0.00 |
+
+The lost face was not traced. Under drift the scout's error radius disables rule 2, so only a step can start an area.
+
+**What an unchanged building pays.** Simulated, before and after the commit; `field-demo` has four seeds, and the tower (80 drones, 12 floors of 32 m) one.
+
+| | `field-demo` before | After | Tower before | After |
+|---|---|---|---|---|
+| Patches replaced | 3 to 5 | 39 to 127 | 40 | 525 |
+| Areas of 9 patches or more | 0 | 0 to 4 | 0 | 13 |
+| Geometry deltas | 1,182 | 1,235 | 4,720 | 4,649 |
+| Their kB | 97.7 | 99.9 | 415 | 420 |
+| MB on the air until usable | 2.44 | 2.36 | 17.95 | 17.80 |
+| Usable, s | 45, 75, 65, 45 | 45, 70, 65, 45 | 190 | 185 |
+| F-score at 10 cm | 0.981 | 0.978 | 0.965 | 0.972 |
+
+The differences in deltas, bytes and time are within the spread between seeds. Most replaced areas in the hall were in corners that had been seen only
+from afar, where either the map or the new samples were off by 0.1 to 0.2 m. With floor verification, whose scouts fly for longer, one more seed
+replaced 432 patches, and sent no edge-on doubt. With a collapse, 99.5% and 99.2% of the fallen surface left the tablet within 30 s in two seeds, so the
+removal of the sheet rule cost nothing that shows there.
+
+**Size.** `model/sampling/` grew from 3,252 to 3,559 lines. The cover vote and the sheet rule were only about 70 lines, and they did not do the job:
+telling 0.1 m from a view's error needs a mean, a step test and a flood fill (255 lines), and their wiring. Finer base views would make one threshold
+enough, but every read would pay for them; that was not measured.
