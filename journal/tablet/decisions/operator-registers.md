@@ -72,10 +72,11 @@ The random search has two tablets and a spare. It must catch five mutations. 500
 - **A new holder's reply from before its catch-up completed a read,** once the tablet learned of the installation from someone else. 90 seeds missed it; it showed when reconfigurations became seven times as frequent.
   A reply now counts only if it names the installed set.
 - **Steady writes starved every replacement.** Only real processes showed it, with three HTTP clients: a destroyed holder kept its vote for 80 s, and two rollbacks then took the majority. The code waited for an instant at which
-  the holders had every write. It now records the time up to which each has.
+  the holders had every write. It now records the time up to which each has. In the same mission, the destroyed holder then left after 9 s. Three such
+  missions, with wipes, rollbacks, destruction and outages, had 583 saved answers; no complete read lacked one, or showed a replaced text.
 - Files of the previous release can hold a deleted marker with a live one's number. 7 of 120 randomly written files lost a number in the first conversion, and none does now.
 
 ## Cost
 
-The store is larger than what it replaces: about 2,400 lines of Python instead of 1,600, with the HTTP handlers, the file format and the migration. A saved answer took 1.1 to 1.2 s at the median on real processes under faults,
+The store is larger than what it replaces: about 2,400 lines of Python instead of 1,500, with the HTTP handlers, the file format and the migration. A saved answer took 1.1 to 1.3 s at the median on real processes under faults,
 where the old answer took one disk write.
