@@ -9,6 +9,7 @@ import random
 from typing import NamedTuple
 
 from testbed.faults.cases import AppendOutage, Case, CaseBuilder, PowerCut
+from tilemesh.network.discovery.destinations import SCOPE_SIZE
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
@@ -27,6 +28,7 @@ FIELD_MIXES = (
     "new_member",
 )
 """The mix of each seed, as a cycle."""
+TALL_MIXES = ("attrition", "double_loss", "floors", "partition", "pack", "restarts")
 
 
 class FieldLayout(NamedTuple):
@@ -56,6 +58,15 @@ class FieldLayout(NamedTuple):
 
 def create_field_case(seed):
     return _FieldCaseBuilder(seed).build_case()
+
+
+def create_tall_case(seed):
+    """Return a field case with so many replicas that none has a route to every other."""
+    builder = _FieldCaseBuilder(seed)
+    layout = FieldLayout(SCOPE_SIZE + 8, 6, 10, seed=builder.case.layout.seed)
+    mix = TALL_MIXES[seed % len(TALL_MIXES)]
+    builder.case = Case(seed, mix, layout, duration_s=DURATION_S + 60, is_field=True)
+    return builder.build_case()
 
 
 class _FieldCaseBuilder(CaseBuilder):

@@ -3,6 +3,7 @@
 python -m testbed.faults.search --seeds 0:10000 --workers 16
 python -m testbed.faults.search --seeds 4711 --output runs/seed-4711
 python -m testbed.faults.search --field --seeds 0:700
+python -m testbed.faults.search --tall --seeds 0:100
 python -m testbed.faults.search --recoveries --seeds 0:700
 python -m testbed.faults.search --compound --seeds 0:700
 """
@@ -20,7 +21,7 @@ import pytest
 
 from testbed.faults.cases import create_case
 from testbed.faults.compound_cases import create_compound_case
-from testbed.faults.field_cases import create_field_case
+from testbed.faults.field_cases import create_field_case, create_tall_case
 from testbed.faults.mutations import PLANTS
 from testbed.faults.recovery_cases import create_recovery_case
 from testbed.faults.verdict import Verdict, check_case
@@ -56,6 +57,7 @@ def parse_arguments():
     parser = argparse.ArgumentParser(description="Search for faults that break a promise.")
     parser.add_argument("--seeds", type=parse_seeds, required=True, help=parse_seeds.__doc__)
     parser.add_argument("--field", action="store_true", help="Fly under field conditions.")
+    parser.add_argument("--tall", action="store_true", help="The same, beyond the routes' scope.")
     parser.add_argument("--recoveries", action="store_true", help="Recover during a partition.")
     parser.add_argument("--compound", action="store_true", help="Fail disks, and overlap faults.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
@@ -71,6 +73,8 @@ def main():
     arguments = parse_arguments()
     seeds = arguments.seeds
     create, option = (create_field_case, " --field") if arguments.field else (create_case, "")
+    if arguments.tall:
+        create, option = create_tall_case, " --tall"
     if arguments.recoveries:
         create, option = create_recovery_case, " --recoveries"
     if arguments.compound:
