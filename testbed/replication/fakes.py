@@ -184,6 +184,8 @@ class FakeMesh:
     def has_route(self, node_id):
         return self.estimate_cost(node_id) < math.inf
 
+    may_reach = has_route
+
     def is_landed(self):
         return self._cluster.nodes[self._node_id].is_landed
 

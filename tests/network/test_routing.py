@@ -7,9 +7,11 @@ import sys
 
 import networkx
 import pytest
+from msgspec.structs import replace
 
 from testbed.mesh.simulation import (
     MeshTestbed,
+    create_tower_plan,
     list_building_positions,
     list_chain_positions,
 )
@@ -397,3 +399,13 @@ def test_messages_are_rerouted_three_seconds_after_the_start():
     check = test_messages_held_for_a_failed_relay_are_rerouted_within_four_seconds
     for radio, fault in itertools.product(COLD_START_RADIOS, ("crash", "unheard", "deaf")):
         check(fault, 3, radio)
+
+
+@pytest.mark.parametrize("height_m", [2.94, 3.0, 3.01, 5.999])
+@pytest.mark.parametrize("entrance_height_m", [0.5, 0.93])
+def test_a_position_in_a_beacon_stays_on_its_floor(height_m, entrance_height_m):
+    plan = replace(create_tower_plan(3, 1), entrance=(0.0, 0.0, entrance_height_m))
+    data = beacons.encode_position((1.0, 2.0, height_m), plan)
+    _, _, decoded_m = beacons.decode_position(data, plan.entrance)
+    assert plan.get_floor(decoded_m) == plan.get_floor(height_m)
+    assert abs(decoded_m - height_m) <= 0.125

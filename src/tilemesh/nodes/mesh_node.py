@@ -64,7 +64,7 @@ class NodeContext:
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         self.node_id = node_id
         self.plan = plan
-        flown_s = max(now - (node_id - 1) * plan.navigation.launch_interval_s, 0)
+        flown_s = max(now - plan.get_launch_time_s(node_id), 0)
         self.platform = platform = CorrectedPlatform(platform, plan, flown_s)
         self.placement = plan_shards(plan)
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)

@@ -117,6 +117,12 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
             return "tablet"
         return "replica" if node_id in self.replica_ids else "scout"
 
+    def get_launch_time_s(self, node_id: int) -> float:
+        """Drones launch in the order of the roster, the replicas first. A tablet starts at 0."""
+        drone_ids = *self.replica_ids, *self.scout_ids
+        index = 0 if node_id in self.tablet_ids else drone_ids.index(node_id)
+        return index * self.navigation.launch_interval_s
+
     def get_node_name(self, node_id: int) -> str:
         return "tablet" if node_id == TABLET_ID else f"{self.get_role(node_id)}-{node_id:03d}"
 

@@ -163,7 +163,7 @@ class Advertiser:
         return [entry.node_id for entry in overdue]
 
     def encode_unicast_beacon(self, now: float) -> bytes:
-        position = beacons.encode_position(self._position, self._plan.entrance)
+        position = beacons.encode_position(self._position, self._plan)
         beacon = Beacon(position, [], b"", self.announcements.pop_announcement())
         body = beacons.encode_beacon(now, self._add_tables(beacon, 0))
         return bytes((self._get_flags(), self._counter & 0xFF)) + body
@@ -232,7 +232,7 @@ class Advertiser:
         flags = self._get_flags() | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
         has_announcement = is_due or self.announcements.has_changes
-        position = beacons.encode_position(self._position, self._plan.entrance)
+        position = beacons.encode_position(self._position, self._plan)
         announcement = self.announcements.pop_announcement() if has_announcement else None
         beacon = Beacon(position, [], b"", announcement)
         if self.is_relay:

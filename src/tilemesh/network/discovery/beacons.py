@@ -22,6 +22,7 @@ from typing import Final, NamedTuple
 from tilemesh.network.link import frames
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.mission import MissionPlan
 
 HOP_COST: Final = 4
 """The cost of one good link."""
@@ -106,10 +107,11 @@ class Beacon(NamedTuple):
     coverage: RouteCoverage = RouteCoverage.CHANGES
 
 
-def encode_position(position: Vector, entrance: Vector) -> bytes:
-    """The height is rounded up, which keeps a landed drone on its floor."""
-    x, y, z = ((a - b) / _POSITION_UNIT_M for a, b in zip(position, entrance, strict=True))
-    offsets = round(x), round(y), math.ceil(z)
+def encode_position(position: Vector, plan: MissionPlan) -> bytes:
+    """The height is rounded up or down, whichever keeps the drone on its floor."""
+    x, y, z = ((a - b) / _POSITION_UNIT_M for a, b in zip(position, plan.entrance, strict=True))
+    rounded_floor = plan.get_floor(plan.entrance[2] + math.ceil(z) * _POSITION_UNIT_M)
+    offsets = round(x), round(y), math.ceil(z) - (rounded_floor > plan.get_floor(position[2]))
     return _POSITION.pack(*(max(-0x8000, min(0x7FFF, offset)) for offset in offsets))
 
 

@@ -5,7 +5,6 @@ dormant while the replicas crowd the entrance and fly in packs, and its voters w
 through the mesh's routes. No choice here affects safety.
 """
 
-import math
 from typing import Final
 
 from tilemesh.protocol.stations import estimate_flight_s
@@ -25,7 +24,7 @@ class Dormancy:
         self, context: ReplicaContext, shard: int, configuration: Configuration, now: float
     ) -> None:
         plan = context.plan
-        self._context = context
+        self._context, self._members = context, configuration.members
         launch_s = len(plan.replica_ids) * plan.navigation.launch_interval_s
         flight_s = float(estimate_flight_s(plan, plan.entrance, context.placement.centers[shard]))
         self._end_s = now + launch_s + _FLIGHT_MARGIN * flight_s + _MISSING_TIMEOUT_S
@@ -51,9 +50,12 @@ class Dormancy:
 
         Routes form slowly in a crowd, so that loss must have lasted, and have left a quorum.
         """
-        mesh = self._context.mesh
+        mesh, own_id = self._context.mesh, self._context.node_id
+        # A member that has landed waits for no other that is beyond its scope.
+        near_ids = self._members if own_id in self._members and mesh.is_landed() else ()
         for voter, routed_s in self._routed_s.items():
-            if voter == self._context.node_id or mesh.estimate_cost(voter) < math.inf:
+            is_routed = mesh.has_route(voter) if voter in near_ids else mesh.may_reach(voter)
+            if voter == own_id or is_routed:
                 self._routed_s[voter] = max(now, routed_s)
         if now >= self._end_s:
             return True
