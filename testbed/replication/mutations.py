@@ -5,10 +5,10 @@ from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft import election, quorum, reconfiguration
 from tilemesh.replication.raft.election import Election
+from tilemesh.replication.raft.failure_detector import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.messages import Configuration
-from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
 from tilemesh.replication.sharding.reads import ReadServer
 from tilemesh.replication.sharding.state_machine import StateMachine

@@ -23,7 +23,7 @@ from testbed.replication.stall_proof import needs_recovery
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.raft import leader, log, peers, reconfiguration
+from tilemesh.replication.raft import failure_detector, leader, log, reconfiguration
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding import placer
 from tilemesh.replication.wire import ForceRecovery
@@ -34,7 +34,7 @@ FAULT_DURATION_S = 150
 class FaultSearch:
     replica_counts = (3, 4, 5)
     placement = "same_floor"
-    contact_timeout_s = peers.CONTACT_TIMEOUT_S
+    contact_timeout_s = failure_detector.CONTACT_TIMEOUT_S
 
     def __init__(self, seed):
         self.random = choose = random.Random(seed)
@@ -81,11 +81,11 @@ class FaultSearch:
             return self._run_faults()
         with (
             mock.patch.multiple(
-                peers, _GONE_TIMEOUT_COUNT=1.3, _GONE_ABSENCE_S=0, _MISSED_BEACONS_S=3
+                failure_detector, _GONE_TIMEOUT_COUNT=1.3, _GONE_ABSENCE_S=0, _MISSED_BEACONS_S=3
             ),
             mock.patch.multiple(placer, _MOVE_INTERVAL_S=2),
             mock.patch.multiple(leader, STANDBY_LAG_BYTES=200, _MIN_COMMIT_NOTICE_DELAY_S=0.5),
-            mock.patch.multiple(peers, CONTACT_TIMEOUT_S=self.contact_timeout_s),
+            mock.patch.multiple(failure_detector, CONTACT_TIMEOUT_S=self.contact_timeout_s),
             mock.patch.multiple(log, _MARK_BYTES=100),
             mock.patch.multiple(reconfiguration, _THIRD_COPY_TIMEOUT_S=self.copy_timeout_s),
         ):

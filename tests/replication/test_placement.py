@@ -10,7 +10,7 @@ import pytest
 
 from testbed.replication.clients import Client, Writer
 from testbed.replication.cluster import Cluster, start_cluster
-from testbed.replication.fakes import create_plan
+from testbed.replication.fakes import FakeMesh, create_plan
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.stations import plan_stations
 from tilemesh.replication.sharding.placement import plan_shards
@@ -130,3 +130,35 @@ def test_shard_far_from_every_replica_moves_only_once_it_is_written():
     assert cluster.get_configuration().sequence == 1
     Client(cluster).write_versions(12)
     cluster.run_until(lambda: cluster.find_leader() == 9, 15)
+
+
+def test_a_flying_leader_near_its_tiles_replaces_distant_witnesses():
+    cluster = Cluster(create_plan(len(POSITIONS), placement="across_floors"))
+    leader, first_ids = cluster.placement.members[0][0], set(cluster.placement.witnesses[0])
+    cluster.land_replicas(
+        [(300.0 if n in first_ids else 2.0, 2.0, 3.0 * (n % 6)) for n in cluster.replicas]
+    )
+    cluster.replicas[leader].position, cluster.replicas[leader].is_landed = (2.0, 2.0, 1.0), False
+    for node_id, replica in cluster.replicas.items():
+        if node_id != leader and node_id not in first_ids:
+            replica.position = (20.0, *replica.position[1:])
+    Writer(cluster.start_all())
+    cluster.run_for(20)
+    assert cluster.find_leader() == leader
+    assert first_ids.isdisjoint(cluster.get_configuration().list_voter_ids())
+
+
+def test_a_member_whose_beacons_give_the_wrong_floor_does_not_block_acknowledgements(monkeypatch):
+    cluster = Cluster(create_plan(5, placement="across_floors"))
+    leader, misplaced, third = cluster.placement.members[0]
+    heights_m = {leader: 3.0, misplaced: 5.95, third: 0.0}
+    cluster.land_replicas([(2.0, 2.0, heights_m.get(n, 9.0)) for n in cluster.replicas])
+    get_relay = FakeMesh.get_relay
+
+    def get_misplaced_relay(mesh, node_id):
+        relay = get_relay(mesh, node_id)
+        return relay._replace(position=(2.0, 2.0, 6.0)) if node_id == misplaced else relay
+
+    monkeypatch.setattr(FakeMesh, "get_relay", get_misplaced_relay)
+    writer = Writer(cluster.start_all())
+    cluster.run_until(lambda: len(writer.acknowledged_s) > 5, 30)

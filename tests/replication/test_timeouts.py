@@ -33,7 +33,7 @@ def test_false_report_of_a_distant_leader_causes_no_election():
     election_count = cluster.sum_counter("elections")
     for _ in range(6):
         for follower in cluster.list_followers():
-            cluster.replicas[follower].service._context.peers.record_report(cluster.now, leader)
+            cluster.replicas[follower].service._context.detector.record_report(cluster.now, leader)
         cluster.run_for(10)
     assert (cluster.find_leader(), cluster.sum_counter("elections")) == (leader, election_count)
 
@@ -65,7 +65,7 @@ def test_leader_with_a_lossy_link_is_replaced_at_once_if_clients_wait():
     cluster.run_for(30)
     leader = cluster.find_leader()
     for follower in cluster.list_followers():
-        cluster.replicas[follower].service._context.peers.record_loss(cluster.now, leader)
+        cluster.replicas[follower].service._context.detector.record_loss(cluster.now, leader)
     cluster.replace_disk(leader)
     cluster.run_until(cluster.find_leader, 10)
 

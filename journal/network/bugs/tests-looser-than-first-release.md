@@ -14,3 +14,10 @@ A review of the project's records listed them. Each was run in its old form on t
 | Two set-ups expect a follower to have applied a write at once | Both fail | They keep their wait of 1 s. The old ones relied on a follower inferring a commit from its own copy, which shows uncommitted data now that three copies commit. Reads may be stale |
 | The feed's account is compared above 30 kB | | That bounds the set-up from below, and the feed has become smaller. `test_feed_state_of_a_large_shard_is_small_and_accounted_for` compares above 30 kB |
 | No collision in `rebar` and `home` | | Already expected failures in `tests/exploration/test_collisions.py` |
+
+## A control message within 50 ms
+
+The first release had no transceiver. A hop now takes two host intervals of 20 ms, and a burst of six frames that is on the air takes
+51 ms and cannot be interrupted. Over 25 seeds and six phases of a full link, the message took 33 to 100 ms, so the old limit could only
+be met by shorter bursts, which was not tried. The looser test stays, and two were added: 50 ms on an idle link for 100 seeds, and on a
+full one, at every phase, no more than the burst on the air goes first.

@@ -8,11 +8,12 @@ from contextlib import suppress
 from typing import Final, NamedTuple
 
 from tilemesh.network.mesh import Mesh
+from tilemesh.network.requests import RequestTimers
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message, Submit
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.raft.failure_detector import FailureDetector
 from tilemesh.replication.raft.messages import Append
-from tilemesh.replication.raft.peers import Peers
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.durable_tables import get_redo_writer
@@ -42,7 +43,8 @@ class ReplicaContext:
         self.placement = plan_shards(plan)
         self.mesh = mesh
         self.random = platform.random
-        self.peers = Peers(mesh)
+        self.timers = RequestTimers(mesh)
+        self.detector = FailureDetector(mesh, self.timers)
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
         self.can_store = True

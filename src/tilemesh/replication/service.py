@@ -151,7 +151,7 @@ class ReplicationService:
             self._context.flush(now)
             self._context.release_snapshot()
             shard_bytes = sum(shard.nbytes for shard in self._shards.values())
-            self._shard_bytes = shard_bytes + self._context.peers.nbytes
+            self._shard_bytes = shard_bytes + self._context.detector.nbytes
         except DATABASE_ERRORS as error:
             self._handle_disk_error(now, error)
 
@@ -345,7 +345,7 @@ class ReplicationService:
         if not is_valid_peer_message(self._context, source, message):
             self._context.counters["invalid_messages"] += 1
             return
-        self._context.peers.record_message(now, source)
+        self._context.detector.record_message(now, source)
         self._context.can_store = self._can_store(now)
         if isinstance(message, Append) and not self._context.can_store:
             message = replace(message, entries=())

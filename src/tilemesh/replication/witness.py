@@ -101,7 +101,7 @@ class WitnessService:
         is_valid = is_valid_peer_message(context, source, message)
         if not (self._is_open and is_valid and source <= context.replica_count):
             return
-        context.peers.record_message(now, source)
+        context.detector.record_message(now, source)
         with self._restart_on_error():
             with suppress(DivergedLogError):
                 group = group or self._open_group(now, message.group)

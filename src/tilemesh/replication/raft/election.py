@@ -1,15 +1,14 @@
 """One replica's attempt to become the leader: a pre-vote, then a vote."""
 
 import math
-from typing import Final
+from collections import defaultdict
 
+from tilemesh.network.requests import RetrySchedule
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
-
-_MAX_RETRY_S: Final = 12.0
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -76,19 +75,16 @@ class Election:
             log.group, term, log.incarnation.nonce, is_pre_vote, version, silent_leader
         )
         self.votes = {host.node_id: create_vote(log, self.request)}
-        self._start_s = start_s
-        self._request_s: dict[int, float] = {}
+        self._retries = defaultdict[int, RetrySchedule](lambda: RetrySchedule(host.timers, start_s))
 
     def send_requests(self, now: float) -> None:
         """Each voter is asked again after its own reply timeout, and later less often."""
-        peers, key = self._host.peers, ("vote_request", self._log.group)
+        key = "vote_request", self._log.group
         for voter in list_recipient_ids(self._host, self._log.configuration):
-            is_due = voter not in self.votes and now >= self._request_s.get(voter, now)
+            is_due = voter not in self.votes and now >= self._retries[voter].due_at
             if is_due and not self._host.mesh.is_queued(voter, key):
-                backoff_s = min((now - self._start_s) / 4, _MAX_RETRY_S)
-                timeout_s = peers.get_reply_timeout_s(voter) * self._host.mesh.get_retry_factor()
-                self._request_s[voter] = now + max(timeout_s, backoff_s)
-                peers.record_request(now, voter)
+                self._retries[voter].record_attempt(now, voter)
+                self._host.detector.record_request(now, voter)
                 self._host.send_message(voter, self.request, key=key, priority=3)
 
     def handle_vote(self, vote: Vote) -> None:

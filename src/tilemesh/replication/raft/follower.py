@@ -4,6 +4,7 @@ import math
 from typing import Any, Final
 
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.leader import MAX_COMMIT_NOTICE_DELAY_S, MEMBER_POLL_INTERVAL_S
 from tilemesh.replication.raft.log import AnyLog
@@ -42,7 +43,7 @@ class Follower:
     def handle_append(self, now: float, append: Append[Any]) -> None:
         """A heartbeat is an append of round 0."""
         if not append.round and now > self.asked_s:
-            self._host.peers.record_round_trip(self.leader, now - self.asked_s)
+            self._host.timers.record_round_trip(self.leader, now - self.asked_s)
         self.contact_s, self.asked_s, self.has_waiting_client = now, math.inf, False
         self._round = max(self._round, append.round)
         self._committed_sequence = max(self._committed_sequence, append.committed_sequence)
@@ -60,7 +61,7 @@ class Follower:
                 self._store_entries(early_append)
 
     def needs_probe(self, now: float) -> bool:
-        log, peers, quiet_s = self._log, self._host.peers, now - self.contact_s
+        log, detector, quiet_s = self._log, self._host.detector, now - self.contact_s
         if quiet_s < RECENT_CONTACT_S:
             return False
         awaits_commit = log.commit_index < self.match_index or log.configuration.previous_voters
@@ -68,17 +69,18 @@ class Follower:
         interval_s = MAX_COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
         return (
             quiet_s > interval_s + RECENT_CONTACT_S
-            or peers.is_missing(now, self.leader)
+            or detector.get_suspicion(now, self.leader) >= Suspicion.MISSING
             or (is_waiting and self.is_leader_silent(now))
         )
 
     def is_leader_silent(self, now: float) -> bool:
-        return self._host.peers.measure_absence(now, self.leader) > RECENT_CONTACT_S
+        return self._host.detector.measure_absence(now, self.leader) > RECENT_CONTACT_S
 
     def has_lost_leader(self, now: float) -> bool:
-        peers = self._host.peers
+        detector = self._host.detector
         return now > self.asked_s and (
-            peers.is_down(now, self.leader) or peers.is_unresponsive(now, self.leader, self.asked_s)
+            detector.get_suspicion(now, self.leader) >= Suspicion.DOWN
+            or detector.is_unresponsive(now, self.leader, self.asked_s)
         )
 
     def send_reply(self) -> None:

@@ -13,6 +13,7 @@ from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.election import Election
 from tilemesh.replication.raft.epochs import TERM_LIMIT, choose_epoch_term, get_term_epoch
+from tilemesh.replication.raft.failure_detector import CONTACT_TIMEOUT_S, Suspicion
 from tilemesh.replication.raft.follower import RECENT_CONTACT_S, Follower
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.leader import Leader
@@ -31,7 +32,6 @@ from tilemesh.replication.raft.messages import (
     Vote,
     VoteRequest,
 )
-from tilemesh.replication.raft.peers import CONTACT_TIMEOUT_S
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
 
 _CLOSED_VOTE: Final = (-1, -1)
@@ -129,12 +129,16 @@ class Group:
 
     def needs_operator(self, now: float) -> bool:
         """Return whether a quorum answers, but all that could prove this log complete are down."""
-        poll, peers = self._election, self._host.peers
+        poll, detector = self._election, self._host.detector
         if poll is None or now - self._leaderless_s < _VOTE_TIMEOUT_S:
             return False
         others = set(self.log.configuration.in_sync) - poll.votes.keys()
         is_unproven = poll.has_quorum() and not poll.has_committed_entries()
-        return is_unproven and bool(others) and all(peers.is_down(now, member) for member in others)
+        return (
+            is_unproven
+            and bool(others)
+            and all(detector.get_suspicion(now, member) >= Suspicion.DOWN for member in others)
+        )
 
     def record_waiting_client(self, now: float) -> None:
         """A client that turns to a follower may have timed out at the leader."""
@@ -142,7 +146,10 @@ class Group:
             self.follower.has_waiting_client = True
             self._watch_leader(now, self.follower)
         elif self.follower:
-            if self._host.peers.is_missing(now, self.follower.leader, is_witness=True):
+            if (
+                self._host.detector.get_suspicion(now, self.follower.leader, is_witness=True)
+                >= Suspicion.MISSING
+            ):
                 self._clear_role(now, 0)
         elif not self.leader and now >= self._probe_s:
             self._search_leader(now)  # A former voter's redirects lead nowhere otherwise.
@@ -176,7 +183,7 @@ class Group:
                     report = ContactReport(message.group, message.term, replica)
                     self._host.send_message(source, report, key=("contact_report", replica))
             case ContactReport(replica=replica):
-                self._host.peers.record_indirect_contact(now, replica)
+                self._host.detector.record_indirect_contact(now, replica)
             case TransferLeadership() if is_current and self._is_in_sync_follower():
                 if not self.log.has_backlog:
                     self._start_election(now, is_pre_vote=False)
@@ -274,17 +281,17 @@ class Group:
 
     def _awaits_candidate(self, now: float) -> bool:
         """Return whether a better candidate is alive, and may only be waiting for slow voters."""
-        peers, members = self._host.peers, self.log.configuration.members
+        detector, members = self._host.detector, self.log.configuration.members
         is_recent = now - self._leaderless_s < _WITNESS_DEFERRAL_S
         if is_recent and not self.is_member:
             return any(
-                peers.measure_absence(now, member) < _VOTE_TIMEOUT_S / 2 for member in members
+                detector.measure_absence(now, member) < _VOTE_TIMEOUT_S / 2 for member in members
             )
         if self._vote is None or self._vote == _CLOSED_VOTE:
             return False
         candidate = self._vote[0]
-        is_alive = peers.measure_absence(now, candidate) < _VOTE_TIMEOUT_S / 2
-        timeout_s = peers.stretch_timeout(
+        is_alive = detector.measure_absence(now, candidate) < _VOTE_TIMEOUT_S / 2
+        timeout_s = self._host.timers.scale_timeout_by_path(
             _SLOW_VOTE_TIMEOUT_S, self.log.configuration.list_voter_ids()
         )
         return is_alive and now - self._voted_s < timeout_s
@@ -326,7 +333,7 @@ class Group:
         self.follower = self.follower or Follower(self._host, log, now, leader, append.commit_index)
         self.follower.handle_append(now, append)
         for replica in append.silent_ids:
-            self._host.peers.record_report(now, replica)
+            self._host.detector.record_report(now, replica)
         if append.configuration:
             self._store_configuration(now, append.configuration)
         configuration = log.configuration
@@ -375,10 +382,10 @@ class Group:
             self._silent_leader = None if is_heard else follower.leader
         elif now >= self._probe_s and (follower.asked_s < now or follower.needs_probe(now)):
             follower.asked_s = min(follower.asked_s, now)
-            peers, interval_s = self._host.peers, _MIN_PROBE_INTERVAL_S
+            timers, interval_s = self._host.timers, _MIN_PROBE_INTERVAL_S
             if self._host.is_radio_busy():
-                interval_s = peers.get_reply_timeout_s(follower.leader)
-            self._probe_s = now + max(interval_s, peers.get_backoff_s(now - follower.asked_s))
+                interval_s = timers.get_timeout_s(follower.leader)
+            self._probe_s = now + max(interval_s, timers.get_backoff_s(now - follower.asked_s))
             self._send_probe(now, follower.leader)
 
     def _drop_leader(self, now: float, leader: int) -> None:
@@ -407,7 +414,7 @@ class Group:
     def _send_probe(self, now: float, destination: int) -> None:
         log = self.log
         probe = Probe(log.group, log.term, log.incarnation if self.is_recovering else None)
-        self._host.peers.record_request(now, destination)
+        self._host.detector.record_request(now, destination)
         self._host.send_message(destination, probe, key=("probe", log.group))
 
     def _handle_probe(self, now: float, source: int, probe: Probe) -> None:
@@ -451,10 +458,10 @@ class Group:
             self._host, self.log, self._leaderless_s, self._silent_leader, is_pre_vote=is_pre_vote
         )
         voter_ids = self.log.configuration.list_voter_ids()
-        reply_s = statistics.median(map(self._host.peers.get_reply_timeout_s, voter_ids))
+        reply_s = statistics.median(map(self._host.timers.get_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
         timeout_s += min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
-        timeout_s = self._host.peers.stretch_timeout(timeout_s, voter_ids)
+        timeout_s = self._host.timers.scale_timeout_by_path(timeout_s, voter_ids)
         self._election_s = now + timeout_s * (1 + self._host.random.random())
 
     def _is_leader_still_silent(self, now: float) -> bool:

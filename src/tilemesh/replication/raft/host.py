@@ -6,12 +6,13 @@ from random import Random
 from typing import Any, Protocol
 
 from tilemesh.network.mesh import Mesh
+from tilemesh.network.requests import RequestTimers
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.raft.failure_detector import FailureDetector
 from tilemesh.replication.raft.messages import Append
-from tilemesh.replication.raft.peers import Peers
 
 
 class Host(Protocol):
@@ -23,7 +24,8 @@ class Host(Protocol):
     flash_bytes_per_log_byte: float
     """As measured on this replica's own disk."""
     mesh: Mesh
-    peers: Peers
+    timers: RequestTimers
+    detector: FailureDetector
     random: Random
     counters: Counter[str]
     can_store: bool

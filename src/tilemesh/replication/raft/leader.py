@@ -7,6 +7,7 @@ from typing import Any, Final, NamedTuple
 
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.raft import quorum
+from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import (
@@ -130,7 +131,7 @@ class Leader:
 
     def start_transfer(self, now: float, successor: int) -> None:
         """The pending entries must commit first, which takes the slowest member's round trip."""
-        reply_s = max(self._host.peers.get_reply_timeout_s(v.node_id) for v in self._awaited)
+        reply_s = max(self._host.timers.get_timeout_s(v.node_id) for v in self._awaited)
         self._successor, self._transfer_end_s = successor, now + _TRANSFER_TIMEOUT_S + 2 * reply_s
 
     def confirm_index(self, index: int, callback: Callable[[float], None]) -> bool:
@@ -183,20 +184,24 @@ class Leader:
         return self.is_stored(0) and not any(self.is_late(now, v.node_id) for v in self._awaited)
 
     def is_late(self, now: float, replica: int) -> bool:
-        return self._host.peers.is_down(now, replica) or self.is_unresponsive(now, replica)
+        return self._host.detector.get_suspicion(
+            now, replica
+        ) >= Suspicion.DOWN or self.is_unresponsive(now, replica)
 
     def is_unresponsive(self, now: float, replica: int) -> bool:
         """A slow follower is neither late nor unresponsive, as long as it replies."""
         progress = self.followers[replica]
         asked_s = max(progress.waiting_s, progress.replied_s)
-        return self._host.peers.is_unresponsive(now, replica, asked_s)
+        return self._host.detector.is_unresponsive(now, replica, asked_s)
 
     def may_reply(self, now: float, replica: int) -> bool:
         """No successor would fare better in a congested mesh, so a route earns much more time."""
-        progress, peers = self.followers[replica], self._host.peers
-        timeout_s = peers.stretch_timeout(peers.scale_timeout(_QUORUM_TIMEOUT_S), [replica])
+        progress, timers = self.followers[replica], self._host.timers
+        timeout_s = timers.scale_timeout_by_path(
+            timers.scale_timeout_by_load(_QUORUM_TIMEOUT_S), [replica]
+        )
         is_overdue = now - max(progress.waiting_s, progress.replied_s) > timeout_s
-        is_absent = is_overdue or self._host.peers.is_down(now, replica)
+        is_absent = is_overdue or self._host.detector.get_suspicion(now, replica) >= Suspicion.DOWN
         return not (is_absent and self.is_unresponsive(now, replica))
 
     def has_quorum(self, predicate: Callable[[int], bool]) -> bool:
@@ -234,10 +239,10 @@ class Leader:
         progress.incarnation = sender
         is_copying = bool(progress.in_flight)
         if progress.is_retrying:
-            self._host.peers.record_loss(now, source)
+            self._host.detector.record_loss(now, source)
         round_trip_s = progress.handle_reply(now, reply)
         if round_trip_s is not None and (source in configuration.in_sync or not is_copying):
-            self._host.peers.record_round_trip(source, round_trip_s)
+            self._host.timers.record_round_trip(source, round_trip_s)
 
     def advance_commit(self, now: float) -> None:
         log = self._log
@@ -289,20 +294,22 @@ class Leader:
                 self._send_append(now, [follower], ())
 
     def run_timers(self, now: float) -> None:
-        peers = self._host.peers
+        detector = self._host.detector
         if now >= self._transfer_end_s:
             self._successor, self._transfer_end_s = None, math.inf
         for follower, progress in self.followers.items():
             is_member = progress.role is Role.MEMBER
             poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
             if progress.waiting_s < math.inf:
-                if is_member and (max_age_s := peers.pop_contact_query(now, follower)):
+                if is_member and (max_age_s := detector.pop_contact_query(now, follower)):
                     self._query_contact(follower, max_age_s)
                 if self._is_retry_due(now, follower):
                     progress.sent_sequence, progress.is_retrying = progress.sequence, True
                     self._send_append(now, [follower], ())
                     progress.probe_round = progress.probe_round or self._round
-            elif peers.is_missing(now, follower, is_witness=not is_member):
+            elif (
+                detector.get_suspicion(now, follower, is_witness=not is_member) >= Suspicion.MISSING
+            ):
                 self._send_append(now, [follower], ())
             elif progress.is_disk_impaired and now - progress.sent_s > poll_interval_s:
                 self._send_append(now, [follower], ())  # Only a reply shows its recovery.
@@ -336,16 +343,19 @@ class Leader:
 
     def _is_retry_due(self, now: float, follower: int) -> bool:
         """Only an idle radio hurries, and no attempt follows one that is still queued."""
-        peers, mesh, progress = self._host.peers, self._host.mesh, self.followers[follower]
-        timeout_s, is_member = peers.get_reply_timeout_s(follower), progress.role is Role.MEMBER
+        detector, mesh, progress = self._host.detector, self._host.mesh, self.followers[follower]
+        timeout_s, is_member = (
+            self._host.timers.get_timeout_s(follower),
+            progress.role is Role.MEMBER,
+        )
         is_heard = now - mesh.get_last_heard(follower) < _RECENT_FRAME_S
-        may_hurry = is_member and not self._host.is_radio_busy()
-        if may_hurry and peers.is_suspected(now, follower):
+        may_retry_early = is_member and not self._host.is_radio_busy()
+        if may_retry_early and detector.allows_fast_retry(now, follower):
             timeout_s = _SUSPECT_RETRY_S
-        elif may_hurry and progress.is_retrying and is_heard:
+        elif may_retry_early and progress.is_retrying and is_heard:
             timeout_s = 2 * _SUSPECT_RETRY_S
-        elif not may_hurry or peers.is_down(now, follower):
-            timeout_s = max(timeout_s, peers.get_backoff_s(now - progress.waiting_s))
+        elif not may_retry_early or detector.get_suspicion(now, follower) >= Suspicion.DOWN:
+            timeout_s = max(timeout_s, self._host.timers.get_backoff_s(now - progress.waiting_s))
         factor = 1.0 if is_member else mesh.get_retry_factor()
         if self.is_configuration_pending and not self.may_commit:  # Commits await the witnesses.
             factor = math.sqrt(factor)
@@ -486,7 +496,7 @@ class Leader:
             self.committed_sequence,
             log.configuration if has_configuration else None,
             entries,
-            self._host.peers.list_silent_neighbours(now, voter_ids),
+            self._host.detector.list_silent_neighbours(now, voter_ids),
         )
         key = ("append", log.group)
         if entries:
@@ -505,7 +515,7 @@ class Leader:
     def _record_append(self, now: float, follower: int, append: Append[Any]) -> None:
         progress = self.followers[follower]
         progress.sent_commit = append.committed_sequence, append.commit_index
-        self._host.peers.record_request(now, follower)
+        self._host.detector.record_request(now, follower)
         progress.sent_round, progress.sent_s = append.round, now
         progress.first_request = progress.first_request or (append.round, now)
         progress.waiting_s = min(progress.waiting_s, now)

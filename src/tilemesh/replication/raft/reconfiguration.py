@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import election
+from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.log import AnyLog
@@ -92,11 +93,14 @@ class Reconfigurer:
         if is_reserve and self._leader.is_late(now, replica):
             return True
         is_witness = progress is not None and progress.role is not Role.MEMBER
-        if self._host.peers.is_gone(
-            now,
-            replica,
-            is_witness=is_witness and replica not in self._lost_ids,
-            is_needed=self._leader.has_waiting_clients,
+        if (
+            self._host.detector.get_suspicion(
+                now,
+                replica,
+                is_witness=is_witness and replica not in self._lost_ids,
+                is_needed=self._leader.has_waiting_clients,
+            )
+            >= Suspicion.GONE
         ):
             return True
         if progress and self._is_stuck(now, progress):
@@ -298,7 +302,7 @@ class Reconfigurer:
         leader, progress = self._leader, self._leader.followers[replica]
         if leader.is_late(now, replica) or self._is_stuck(now, progress):
             return True
-        timeout_s = max(_MIN_LAG_TIMEOUT_S, 2 * self._host.peers.get_round_trip_s(replica))
+        timeout_s = max(_MIN_LAG_TIMEOUT_S, 2 * self._host.timers.get_round_trip_s(replica))
         is_slow = now - progress.waiting_s > timeout_s and self._host.replica_count == MEMBER_COUNT
         return is_slow and any(
             other.match_index > progress.match_index and not leader.is_late(now, follower)
@@ -352,7 +356,7 @@ class Reconfigurer:
 
     def _is_stuck(self, now: float, progress: FollowerProgress) -> bool:
         """A member with low flash stays only if reads need it, and the log then takes no delta."""
-        timeout_s = self._host.peers.scale_timeout(_STUCK_TIMEOUT_S)
+        timeout_s = self._host.timers.scale_timeout_by_load(_STUCK_TIMEOUT_S)
         is_low_member = progress.role is Role.MEMBER and progress.free_bytes == 0
         if is_low_member and self._leader.has_flash_for_two_copies():
             return True

@@ -11,6 +11,7 @@ from typing import Final
 from tilemesh.network.mesh import Relay
 from tilemesh.protocol.stations import estimate_distance, get_station
 from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.messages import MEMBER_COUNT
 from tilemesh.replication.raft.reconfiguration import Reconfigurer
@@ -186,6 +187,9 @@ class Placer:
         is_known = context.mesh.get_relay(node_id) is not None
         is_member = node_id in self._reconfigurer.target.members + self._log.configuration.members
         progress = self.leader.followers.get(node_id)
+        is_awaited = self.leader.withheld_at <= now and node_id in self._log.configuration.in_sync
+        if is_awaited and progress and progress.floor is not None:
+            floor = progress.floor  # Acknowledgements depend on this one, whatever beacons say.
         return Candidate(
             node_id,
             floor,
@@ -197,7 +201,7 @@ class Placer:
             is_known and (relay.is_landed or is_heard or is_ahead),
             not self._is_unusable(now, node_id)
             and self._reconfigurer.has_room(node_id)
-            and (is_member or not context.peers.is_down(now, node_id)),
+            and (is_member or context.detector.get_suspicion(now, node_id) < Suspicion.DOWN),
             self._log.estimate_bytes_after(progress.match_index if progress else 0),
         )
 

@@ -1,19 +1,19 @@
 """Failure detection from what the mesh observes anyway, so that idle groups need no heartbeat.
 
 A sign of life is a message, any frame of a neighbour, or a route to a replica that is no
-neighbour. Congestion removes none of them. Everything here is advisory.
+neighbour. Congestion removes none of them. Their absence raises one level of suspicion, at times
+that follow the measured round trip. Everything here is advisory.
 """
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
+from enum import IntEnum
 from typing import Final
 
-from tilemesh.network.load import compute_congestion
 from tilemesh.network.mesh import Mesh
-from tilemesh.network.round_trip import RoundTripEstimator
+from tilemesh.network.requests import MIN_TIMEOUT_S, RequestTimers
 
 CONTACT_TIMEOUT_S: Final = 8.0
 """The least time for which a replica with signs of life may leave a group's requests unanswered."""
@@ -21,15 +21,6 @@ CONTACT_TIMEOUT_S: Final = 8.0
 _CONTACT_REPLY_TIMEOUT_COUNT: Final = 4
 _NEIGHBOUR_CONTACT_TIMEOUT_S: Final = 32.0
 """A route outlives its replica, but a replica whose frames arrive is only slow."""
-_MIN_REPLY_TIMEOUT_S: Final = 1.5
-_MAX_REPLY_TIMEOUT_S: Final = 12.0
-_REPLY_TIMEOUT_PER_HOP_S: Final = 1.2
-_MAX_PATH_TIMEOUT_S: Final = 4.0
-_BACKOFF_SHARE: Final = 0.25
-_MAX_BACKOFF_S: Final = 4.0
-_MAX_TIMEOUT_FACTOR: Final = 5.0
-_SHORT_PATH_COST: Final = 4.0
-_MAX_PATH_FACTOR: Final = 3.0
 _MIN_DOWN_ABSENCE_S: Final = 3.0
 _MISSED_BEACONS_S: Final = 4.8
 _CONTENTION_DELAY_FACTOR: Final = 2.0
@@ -56,7 +47,17 @@ _MAX_CONTACT_AGE_S: Final = 2.5
 _INDIRECT_CONTACT_TIMEOUT_S: Final = 4.0
 _MAX_INDIRECT_OUTAGE_S: Final = 14.0
 """While others hear a neighbour, the mesh gets this long to restore its link or route around it."""
-_PEER_BYTES: Final = 500
+_PEER_BYTES: Final = 350
+
+
+class Suspicion(IntEnum):
+    NONE = 0
+    MISSING = 1
+    """It should be asked for a reply, although none is needed."""
+    DOWN = 2
+    """It was asked, and stays silent. A group should go on without it."""
+    GONE = 3
+    """It should be replaced."""
 
 
 @dataclass(slots=True)
@@ -65,8 +66,6 @@ class _Peer:
     asked_s: float = math.inf
     """The first request since the last sign of life, if it is later than `alive_s`."""
     is_neighbour: bool = False
-    cost: float = 0.0
-    """Of the route at the last request that had one."""
     unrouted_s: float = -math.inf
     reported_s: float = -math.inf
     """When another replica last found it silent, unless it has sent a message since."""
@@ -78,7 +77,6 @@ class _Peer:
     outage_s: float = 0.0
     outage_end_s: float = -math.inf
     """With `outage_s`: the longest recent time for which it was asked and silent, and yet alive."""
-    round_trip: RoundTripEstimator | None = None
 
 
 def _recall_outage(peer: _Peer, now: float) -> float:
@@ -89,27 +87,32 @@ def _recall_outage(peer: _Peer, now: float) -> float:
     )
 
 
-class Peers:
-    def __init__(self, mesh: Mesh) -> None:
-        self._mesh = mesh
+def _measure_outage(peer: _Peer, now: float, absence_s: float) -> float:
+    """Return for how long `peer` has been asked without any sign of life."""
+    waiting_s = now - peer.asked_s
+    return waiting_s if 0 < waiting_s <= absence_s else 0.0
+
+
+class FailureDetector:
+    def __init__(self, mesh: Mesh, timers: RequestTimers) -> None:
+        self._mesh, self._timers = mesh, timers
         self._peers: dict[int, _Peer] = defaultdict(_Peer)
         self._landed_peers = _Peer()
         """The outages of all landed neighbours, which contention at this radio causes."""
 
     @property
     def nbytes(self) -> int:
-        return len(self._peers) * _PEER_BYTES
+        return len(self._peers) * _PEER_BYTES + self._timers.nbytes
 
     def record_message(self, now: float, replica: int) -> None:
         peer = self._peers[replica]
-        self._record_life(replica, self._mesh.get_last_heard(replica))
-        self._record_life(replica, now)
+        self._record_liveness(replica, self._mesh.get_last_heard(replica))
+        self._record_liveness(replica, now)
         peer.asked_s, peer.reported_s = math.inf, -math.inf
         peer.is_neighbour = now - self._mesh.get_last_heard(replica) < _DIRECT_FRAME_AGE_S
 
     def record_request(self, now: float, replica: int) -> None:
-        if (cost := self._mesh.estimate_cost(replica)) < math.inf:
-            self._peers[replica].cost = cost
+        self._timers.record_attempt(replica)
         if not self._measure_outage(now, replica):
             self._peers[replica].asked_s = now
 
@@ -141,52 +144,21 @@ class Peers:
     def record_loss(self, now: float, replica: int) -> None:
         self._peers[replica].loss_s = now
 
-    def record_round_trip(self, replica: int, round_trip_s: float) -> None:
-        peer = self._peers[replica]
-        peer.round_trip = peer.round_trip or RoundTripEstimator(round_trip_s)
-        peer.round_trip.add_sample(round_trip_s)
-
-    def get_round_trip_s(self, replica: int) -> float:
-        round_trip = self._peers[replica].round_trip
-        return round_trip.smoothed_s if round_trip else _MIN_REPLY_TIMEOUT_S
-
-    def get_reply_timeout_s(self, replica: int) -> float:
-        cost = self._mesh.estimate_cost(replica)
-        is_relayed = cost < math.inf and not self._peers[replica].is_neighbour
-        path_s = min(_REPLY_TIMEOUT_PER_HOP_S * cost if is_relayed else 0, _MAX_PATH_TIMEOUT_S)
-        min_s, round_trip = max(_MIN_REPLY_TIMEOUT_S, path_s), self._peers[replica].round_trip
-        return round_trip.get_timeout_s(min_s, _MAX_REPLY_TIMEOUT_S) if round_trip else min_s
-
-    def get_backoff_s(self, waiting_s: float) -> float:
-        """Return the least interval between retries of a request that is `waiting_s` old.
-
-        Lost replies give no round trip, so nothing else keeps retries from filling the radios.
-        """
-        return self.scale_timeout(min(_BACKOFF_SHARE * waiting_s, _MAX_BACKOFF_S))
-
-    def scale_timeout(self, timeout_s: float) -> float:
-        """Up to double `timeout_s` on a busy radio, where no other replica would be faster."""
-        return timeout_s * (1 + compute_congestion(self._mesh.get_load()))
-
-    def stretch_timeout(self, timeout_s: float, replicas: Iterable[int]) -> float:
-        """Allow for the mesh's rarer retries, and for losses on long paths to `replicas`."""
-        cost = statistics.median_high(self._peers[replica].cost for replica in replicas)
-        path_factor = min(max(1.0, cost / _SHORT_PATH_COST), _MAX_PATH_FACTOR)
-        return timeout_s * path_factor * min(self._mesh.get_retry_factor(), _MAX_TIMEOUT_FACTOR)
-
     def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""
         if now - waiting_s <= CONTACT_TIMEOUT_S or self._has_indirect_contact(now, replica):
             return False
-        timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self.get_reply_timeout_s(replica)
+        timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self._timers.get_timeout_s(replica)
         if self._mesh.get_last_heard(replica) > waiting_s:
-            timeout_s = max(timeout_s, self.scale_timeout(_NEIGHBOUR_CONTACT_TIMEOUT_S))
-        return now - waiting_s > self.stretch_timeout(timeout_s, [replica])
+            timeout_s = max(
+                timeout_s, self._timers.scale_timeout_by_load(_NEIGHBOUR_CONTACT_TIMEOUT_S)
+            )
+        return now - waiting_s > self._timers.scale_timeout_by_path(timeout_s, [replica])
 
     def measure_absence(self, now: float, replica: int) -> float:
         """Return the seconds since the last sign of life."""
         peer = self._peers[replica]
-        self._record_life(replica, self._mesh.get_last_heard(replica))
+        self._record_liveness(replica, self._mesh.get_last_heard(replica))
         if peer.is_neighbour and now - peer.alive_s > _NEIGHBOUR_EXPIRY_S:
             peer.is_neighbour, peer.unrouted_s = False, now
         if peer.is_neighbour:
@@ -197,59 +169,52 @@ class Peers:
             peer.alive_s = now
         return now - peer.alive_s
 
-    def is_missing(self, now: float, replica: int, *, is_witness: bool = False) -> bool:
-        """Return whether `replica` should be asked for a reply, although none is needed."""
-        absence_s = self.measure_absence(now, replica)
-        timeout_s = _MISSED_BEACONS_S * (_WITNESS_DELAY_FACTOR if is_witness else 1)
-        if self._peers[replica].reported_s > self._mesh.get_last_heard(replica):
-            return True
-        if not self._peers[replica].is_neighbour:
-            return absence_s > 0
-        return absence_s > timeout_s * (1 + _CONTENTION_DELAY_FACTOR * self._mesh.get_contention())
+    def get_suspicion(
+        self, now: float, replica: int, *, is_witness: bool = False, is_needed: bool = False
+    ) -> Suspicion:
+        """A group can spare a witness for longer, and a member for less while clients wait."""
+        peer, absence_s = self._peers[replica], self.measure_absence(now, replica)
+        delay_factor = _WITNESS_DELAY_FACTOR if is_witness else 1
+        outage_s = _measure_outage(peer, now, absence_s)
+        if absence_s > _MIN_DOWN_ABSENCE_S and self._exceeds_attempts(now, replica, outage_s, 1):
+            if self._has_indirect_contact(now, replica):
+                return Suspicion.DOWN
+            if is_needed and not is_witness and now - peer.loss_s > _OUTAGE_HALF_LIFE_S:
+                is_gone = self._exceeds_timeout(replica, absence_s, _NEEDED_ABSENCE_S)
+            else:
+                is_gone = absence_s > _GONE_ABSENCE_S and self._exceeds_attempts(
+                    now, replica, outage_s, _GONE_TIMEOUT_COUNT, delay_factor
+                )
+            return Suspicion.GONE if is_gone else Suspicion.DOWN
+        timeout_s = _MISSED_BEACONS_S * delay_factor * peer.is_neighbour
+        timeout_s *= 1 + _CONTENTION_DELAY_FACTOR * self._mesh.get_contention()
+        is_missing = absence_s > timeout_s or peer.reported_s > self._mesh.get_last_heard(replica)
+        return Suspicion.MISSING if is_missing else Suspicion.NONE
 
-    def is_suspected(self, now: float, replica: int) -> bool:
+    def allows_fast_retry(self, now: float, replica: int) -> bool:
         """Return whether `replica` has been asked and silent, but may yet answer."""
-        return _MIN_REPLY_TIMEOUT_S < self._measure_outage(now, replica) < _MAX_OUTAGE_S
-
-    def is_down(self, now: float, replica: int) -> bool:
-        """Return whether a group should go on without `replica`."""
-        return (
-            self._exceeds_timeout(
-                replica,
-                self._measure_outage(now, replica),
-                self._get_silence_timeout_s(now, replica, 1),
-            )
-            and self.measure_absence(now, replica) > _MIN_DOWN_ABSENCE_S
-        )
+        return MIN_TIMEOUT_S < self._measure_outage(now, replica) < _MAX_OUTAGE_S
 
     def list_silent_neighbours(self, now: float, replicas: Iterable[int]) -> tuple[int, ...]:
         """Return those of `replicas` that are down by this radio's own evidence."""
-        return tuple(n for n in replicas if self._peers[n].is_neighbour and self.is_down(now, n))
+        neighbours = (replica for replica in replicas if self._peers[replica].is_neighbour)
+        return tuple(n for n in neighbours if self.get_suspicion(now, n) >= Suspicion.DOWN)
 
-    def is_gone(self, now: float, replica: int, *, is_witness: bool, is_needed: bool) -> bool:
-        """Return whether `replica` should be replaced."""
-        outage_s = self._measure_outage(now, replica) if replica in self._peers else 0
-        if not outage_s or self._has_indirect_contact(now, replica):
-            return False
-        is_reliable = now - self._peers[replica].loss_s > _OUTAGE_HALF_LIFE_S
-        if is_needed and is_reliable and not is_witness:
-            absence_s = self.measure_absence(now, replica)
-            is_long = self._exceeds_timeout(replica, absence_s, _NEEDED_ABSENCE_S)
-            return is_long and self.is_down(now, replica)
-        timeout_s = self._get_silence_timeout_s(now, replica, _GONE_TIMEOUT_COUNT)
-        timeout_s *= _WITNESS_DELAY_FACTOR if is_witness else 1
-        is_long = self.measure_absence(now, replica) > _GONE_ABSENCE_S
-        return is_long and self._exceeds_timeout(replica, outage_s, timeout_s)
+    def _exceeds_attempts(
+        self, now: float, replica: int, outage_s: float, attempt_count: float, factor: float = 1
+    ) -> bool:
+        timeout_s = factor * self._get_silence_timeout_s(now, replica, attempt_count)
+        return self._exceeds_timeout(replica, outage_s, timeout_s)
 
     def _get_silence_timeout_s(self, now: float, replica: int, attempt_count: float) -> float:
         """Queues delay replies but not frames, so a long round trip excuses only so much."""
-        peer, attempt_s = self._peers[replica], self.get_reply_timeout_s(replica)
+        peer, attempt_s = self._peers[replica], self._timers.get_timeout_s(replica)
         if peer.is_neighbour or self._mesh.estimate_cost(replica) == math.inf:
             attempt_s = min(attempt_s, _MAX_SILENCE_TIMEOUT_S)
         known_s = _OUTAGE_MARGIN * max(_recall_outage(p, now) for p in (peer, self._landed_peers))
         return (attempt_count - 1) * attempt_s + max(attempt_s, known_s)
 
-    def _record_life(self, replica: int, alive_s: float) -> None:
+    def _record_liveness(self, replica: int, alive_s: float) -> None:
         peer = self._peers[replica]
         outage_s = alive_s - peer.asked_s
         if (
@@ -270,5 +235,4 @@ class Peers:
         return duration_s > timeout_s
 
     def _measure_outage(self, now: float, replica: int) -> float:
-        waiting_s = now - self._peers[replica].asked_s
-        return waiting_s if 0 < waiting_s <= self.measure_absence(now, replica) else 0.0
+        return _measure_outage(self._peers[replica], now, self.measure_absence(now, replica))
