@@ -18,6 +18,7 @@ from itertools import count, islice, takewhile
 from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.network.requests import RequestTimers, RetrySchedule
 from tilemesh.protocol.messages import DeltaId, Restored, Submit
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.epochs import get_term_epoch
@@ -35,10 +36,9 @@ from tilemesh.replication.wire import (
 _CATCH_UP_DELAY_S: Final = 10.0
 """A member whose log the leader merely extends has usually reached the new epoch by then."""
 _MIN_TIMEOUT_S: Final = 4.0
-_MAX_TIMEOUT_S: Final = 20.0
 _COMMAND_BYTES: Final = 400
 
-_MAX_ATTEMPT_COUNT: Final = 4
+_MAX_ATTEMPT_COUNT: Final = 9
 """Of one request, while another shard is queued."""
 _QUEUE_POLL_INTERVAL_S: Final = 1.0
 _POLLS_PER_NOTICE: Final = 20
@@ -66,7 +66,7 @@ class Restorer:
         self._source_term = 0
         self._pending_mask = 0
         """All tiles of the logs, until the last log has been compared with the leader's."""
-        self.attempt_count = 0
+        self.retries = RetrySchedule(RequestTimers(context.mesh, _MIN_TIMEOUT_S))
         self.deadline_s = math.inf
         self._leave_queue()
 
@@ -95,22 +95,25 @@ class Restorer:
         if self._job is None or now < self.deadline_s:
             return None
         is_blocking = self._is_active and len(self._context.restoration_queue) > 1
-        if is_blocking and self._request and self.attempt_count >= _MAX_ATTEMPT_COUNT:
+        if is_blocking and self._request and self.retries.attempt_count >= _MAX_ATTEMPT_COUNT:
             self._restart_job()
         step = self._request or next(self._job, math.inf)
         if isinstance(step, RestoreRequest):
             self._request = step
-            self.attempt_count += 1
-            timeout_s = min(_MIN_TIMEOUT_S * self.attempt_count, _MAX_TIMEOUT_S)
-            self.deadline_s = now + timeout_s * self._context.mesh.get_retry_factor()
         else:
             self._job, self.deadline_s = self._job if step < math.inf else None, now + step
         return self._request
 
+    def record_attempt(self, now: float, destination: int) -> None:
+        """The request that `poll` has returned is being sent."""
+        self.retries.record_attempt(now, destination)
+        self.deadline_s = self.retries.due_at
+
     def handle_reply(self, now: float, reply: RestoreReply) -> None:
         if self._request and self._request.is_answered_by(reply):
             self._request, self._reply_versions = None, reply.versions
-            self.attempt_count, self.deadline_s = 0, now
+            self.retries.record_reply(now)
+            self.deadline_s = now
 
     def _restart_job(self) -> None:
         self._job, self._request = self._restore_logs(), None

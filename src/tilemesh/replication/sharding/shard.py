@@ -250,7 +250,9 @@ class Shard:
         if is_applying:
             self._apply_entries(now, changed_tiles)
         if restore_request := self._restorer.poll(now):
-            self._send_restore(now, self._choose_restore_target(now), restore_request)
+            target = self._choose_restore_target(now)
+            self._restorer.record_attempt(now, target)
+            self._send_restore(now, target, restore_request)
         if leader:
             leader.run_confirmations(now)
             due_s = min(due_s, leader.send_entries(now))
@@ -271,11 +273,14 @@ class Shard:
 
     def _choose_restore_target(self, now: float) -> int:
         """Only a member watches the leader, so the others try each member in turn."""
-        leader, attempt_count = self.group.get_live_leader(now), self._restorer.attempt_count
-        if leader and (self.group.is_member or attempt_count % 2):
+        leader, attempt_count = (
+            self.group.get_live_leader(now),
+            self._restorer.retries.attempt_count,
+        )
+        if leader and (self.group.is_member or attempt_count % 2 == 0):
             return leader
         members = self.log.configuration.members
-        return members[(attempt_count - 1) // 2 % len(members)]
+        return members[attempt_count // 2 % len(members)]
 
     def _send_restore(
         self, now: float, destination: int, message: RestoreRequest | RestoreReply
