@@ -70,7 +70,7 @@ A saturated single channel on the bare mesh did not reproduce the prototype's lo
 - **Fetch only the routes, from landed neighbours.** With two neighbours every beacon carries a table. So a link that loses long frames
   lost the neighbour itself, before it had been seen to land. The reply is now a whole beacon.
 - **Fetch after four lost tables, always.** That was 4% of all packets at 200 replicas. The timeout now grows with the square of the table
-  period, and a landed relay that lacks no route fetches nothing. 6 packets remained in 100 s of a 48-replica mission.
+  period and with the load, and a landed relay that has lost no route fetches nothing from landed neighbours.
 - **A lost route marks its destination as dead.** A relay that climbs loses the low ones too. Dormant shards then believed for 60 s that
   they had no quorum, and one whose first leader was dead started 40 s late.
 - **Beyond the scope, assume that a replica is alive.** Then nobody noticed a dead first leader, once its route was forgotten: six upper

@@ -18,6 +18,7 @@ from tilemesh.network.discovery.neighbours import NeighbourTable
 from tilemesh.network.discovery.replay_filter import ReplayFilter
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.load import compute_load_factor
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.protocol.hardware import FlightPhase, Platform
 from tilemesh.protocol.mission import MissionPlan
@@ -151,12 +152,13 @@ class Advertiser:
 
     def pop_overdue_neighbours(self, now: float) -> list[int]:
         """Return the relays to ask for a beacon over the link, since their tables do not arrive."""
-        neighbours = self._neighbours
-        interval_s = neighbours.compute_beacon_interval() * self._context.load_meter.retry_factor
+        neighbours, meter = self._neighbours, self._context.load_meter
+        load_factor = max(meter.retry_factor, compute_load_factor(meter.load))
+        interval_s = neighbours.compute_beacon_interval() * load_factor
         period = self._compute_table_period(_STABLE_TABLE_PERIOD_FACTOR)
         overdue_at = now - _LOST_TABLE_COUNT * period**2 * interval_s
         overdue = [e for e in neighbours.list_usable() if e.is_relay and e.table_at < overdue_at]
-        if overdue and self.is_landed and not self._vector.lacks_routes():
+        if overdue and self.is_landed and not self._vector.has_lost_routes():
             overdue = [entry for entry in overdue if not entry.is_landed]  # Those would expire.
         for entry in overdue:
             entry.table_at = now

@@ -121,9 +121,8 @@ class DistanceVector:
         row = self._find_row(destination)
         return -np.inf if row is None else float(self._routes["lost_at"][row])
 
-    def lacks_routes(self) -> bool:
-        """Return whether this node advertises a withdrawal."""
-        return bool((self._list_known() & (self._routes["cost"] == UNREACHABLE)).any())
+    def has_lost_routes(self) -> bool:
+        return bool((self._routes["lost_at"] > -np.inf).any())
 
     def is_changing(self) -> bool:
         """Return whether a cost differs from the one that was last advertised."""
