@@ -2,6 +2,7 @@
 
 import math
 import random
+from functools import partial
 
 import pytest
 from msgspec.structs import asdict
@@ -171,3 +172,15 @@ def test_each_of_two_tablets_has_routes_and_an_announcement_whatever_its_id():
     assert measure_exchange_s(testbed, 1, 6, 4) <= 4
     assert [testbed.get_mesh(n).get_uplink().node_id for n in plan.replica_ids] == [1, 2, 5, 6]
     assert testbed.get_mesh(3).get_uplink(6).node_id == 4
+
+
+def test_messages_for_many_dead_relays_do_not_displace_the_request_for_a_live_one():
+    testbed = create_tower()
+    left, right = split_wings(testbed, {0})
+    dead_ids = left[1::2][:-2] + right[3::4][:-1]
+    for node_id in dead_ids:
+        testbed.crash_node(node_id)
+        testbed.repeat(1, partial(testbed.send, left[-1], node_id, b"lost", TrafficClass.CONTROL))
+    testbed.run_for(40)
+    assert measure_exchange_s(testbed, left[0], right[0], 60) < 60
+    assert testbed.sum_counter("route_requests") < 10 * len(dead_ids)

@@ -77,6 +77,8 @@ A saturated single channel on the bare mesh did not reproduce the prototype's lo
   shards of `field` seed 1201 elected at 120 to 150 s, in the peak of the load. A replica whose station is within 1.25 ranges must now
   have a route, and so must the fellow members of one that has landed.
 - **Record no reverse path while a route exists.** A requested route expires, and left nothing behind.
+- **Keep the 12 newest requests.** After a collapse with 25 dead replicas, each request displaced another, which was made again at
+  once: one relay made 25,864. A request for a live relay would not have lasted. The table now holds 64, and refuses more.
 - **Ask for routes for longer after a start.** Over 100 seeds with burst loss, the first route's p90 fell only from 8.5 to 7.9 s.
 
 ## Not done

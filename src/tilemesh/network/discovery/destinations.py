@@ -23,7 +23,7 @@ _MAX_COLUMN_COUNT: Final = 3 * SCOPE_SIZE
 _LOST_RETENTION_S: Final = 60.0
 """A destination without an offer keeps its column, and so its sequence number, for this long."""
 _REQUEST_LIFETIME_S: Final = 60.0
-_MAX_REQUEST_COUNT: Final = 12
+_MAX_REQUEST_COUNT: Final = 64
 _REQUEST_REPEAT_COUNT: Final = 6
 _COLUMN_BYTES: Final = 110
 _REQUEST_BYTES: Final = 160
@@ -35,22 +35,26 @@ def is_scoped(plan: MissionPlan) -> bool:
 
 
 class RouteRequests:
-    """The newest requests of the whole mesh, which beacons flood."""
+    """The requests of the whole mesh, which beacons flood. Most are for dead relays."""
 
     def __init__(self) -> None:
         self.requested_at: dict[int, float] = {}
         self._repeat_counts: dict[int, int] = {}
 
     def add_request(self, now: float, request: RouteRequest) -> bool:
-        """Return whether `request` is new. It is renewed only after it has expired."""
+        """Return whether `request` is new. It is renewed only after it has expired.
+
+        A full table refuses it. A displaced request would be made again at once, and none last.
+        """
         destination, requested_at = request
-        if destination in self.requested_at or now - requested_at > _REQUEST_LIFETIME_S:
+        is_refused = (
+            destination in self.requested_at or len(self.requested_at) >= _MAX_REQUEST_COUNT
+        )
+        if is_refused or now - requested_at > _REQUEST_LIFETIME_S:
             return False
         self.requested_at[destination] = requested_at
         self._repeat_counts[destination] = _REQUEST_REPEAT_COUNT
-        if len(self.requested_at) > _MAX_REQUEST_COUNT:
-            self._remove_request(min(self.requested_at, key=self.requested_at.__getitem__))
-        return destination in self.requested_at
+        return True
 
     def pop_requests(self, count: int) -> list[RouteRequest]:
         """Return up to `count` for a beacon, those first that were advertised least."""
@@ -64,11 +68,8 @@ class RouteRequests:
     def remove_expired(self, now: float) -> None:
         for destination, requested_at in list(self.requested_at.items()):
             if now - requested_at > _REQUEST_LIFETIME_S:
-                self._remove_request(destination)
-
-    def _remove_request(self, destination: int) -> None:
-        del self.requested_at[destination]
-        self._repeat_counts.pop(destination, None)
+                del self.requested_at[destination]
+                self._repeat_counts.pop(destination, None)
 
 
 class DestinationTable:
