@@ -27,9 +27,10 @@ _LEAVE_UTILITY: Final = 1.2
 """The same while a sector is unvisited."""
 _NEARLY_FINISHED_UTILITY: Final = 1.5
 _VISIT_DISTANCE_M: Final = 3.5
+_TARGET_VIEW_HEIGHT_M: Final = 1.2
 _SECTOR_FLIGHT_M: Final = 12.0
 _TRANSIT_FACTOR: Final = 2.5
-_MARGIN_FLIGHT_M: Final = 20.0
+_MARGIN_FLIGHT_M: Final = 30.0
 """These three give the timeout of a survey."""
 _MAX_STEP_S: Final = 3.0
 _TURN_SHARES: Final = np.array([-0.94, -0.6, -0.3, 0.3, 0.6, 0.94])
@@ -50,6 +51,8 @@ class FloorSurvey:
         self._random, self._charge = generator, charge
         self._sectors: list[int] = []
         self._unvisited_sectors: list[int] = []
+        self._known_sectors: set[int] = set()
+        """Those that are or were among the unvisited."""
         self._remaining_s: float | None = None
         self._planned_at = 0.0
         self.is_task = self._is_viewing = False
@@ -63,6 +66,7 @@ class FloorSurvey:
     def start_sectors(self, sectors: Iterable[int], *, is_task: bool = False) -> None:
         self._sectors = list(sectors)
         self._unvisited_sectors, self._remaining_s = self._sectors.copy(), None
+        self._known_sectors = set(self._sectors)
         self.is_task = is_task and self.has_work
         self._is_viewing = self.is_nearly_finished = False
 
@@ -118,7 +122,11 @@ class FloorSurvey:
             is_on_layer = grid.get_layer(sector) == grid.get_layer(pilot.sector)
             return distance_m > _VISIT_DISTANCE_M or not is_on_layer
 
-        sectors = self._unvisited_sectors = list(filter(is_due, self._unvisited_sectors))
+        viewpoints = np.add(self._store.targets["position"], (0, 0, _TARGET_VIEW_HEIGHT_M))
+        target_sectors = set(map(grid.find_sector, viewpoints.tolist())) - self._known_sectors
+        self._known_sectors |= target_sectors
+        sectors = list(filter(is_due, [*self._unvisited_sectors, *sorted(target_sectors)]))
+        self._unvisited_sectors = sectors
         if not sectors:
             return None
         return sectors[table.measure_distances(pilot.sector, np.array(sectors)).argmin()]

@@ -119,7 +119,7 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
 
     Noise moves returns by several centimetres, so a pixel can seem supported up to its centre.
     """
-    if column.drop_score >= MIN_DROP_SCORE:
+    if column.drop_score >= MIN_DROP_SCORE and column.central_count <= _MIN_CENTRAL_COUNT:
         return _DROP
     if column.barrier_score >= MIN_BARRIER_SCORE:
         return _BARRIER

@@ -190,8 +190,12 @@ def _create_columns(window: Window, x: int, y: int, z: float) -> None:
     Of two surfaces in one band, the lower is the floor.
     """
     page = find_page(window, x, y, z, _SAME_SURFACE_M)
-    if page >= 0 and window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS].frame_count > 2:
-        return
+    if page >= 0:
+        column = window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS]
+        if column.frame_count > 2:
+            return
+        if column.frame_count == 0 and abs(z - column.z) > FIRST_SLICE_M:
+            _start_column(column, z)
     for i in range(x - 1, x + 2):
         for j in range(y - 1, y + 2):
             page = get_page(window, i, j, get_band(z))

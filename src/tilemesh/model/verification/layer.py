@@ -111,8 +111,13 @@ def clear_cells(records: bytes, cells: CellSet, tick: int) -> bytes:
 
 def clear_patches(records: bytes, is_removed: NDArray[np.bool_], tick: int) -> bytes:
     """As `clear_cells`, for the patches of floor that are marked by (cell, patch)."""
-    patches = is_removed.reshape(*TILE_CELLS, PIXELS_PER_CELL, PIXELS_PER_CELL)
-    return _clear_pixels(records, patches.transpose(0, 3, 1, 4, 2).reshape(SHAPE), tick)
+    return _clear_pixels(records, convert_patches(is_removed), tick)
+
+
+def convert_patches(is_marked: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return a mask of level patches, which is by (cell, patch), in `SHAPE`."""
+    patches = is_marked.reshape(*TILE_CELLS, PIXELS_PER_CELL, PIXELS_PER_CELL)
+    return patches.transpose(0, 3, 1, 4, 2).reshape(SHAPE)
 
 
 def find_verified_cells(view_data: bytes) -> CellSet:

@@ -3,6 +3,7 @@
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Integers, Records, as_int
@@ -28,9 +29,21 @@ NEED_OPERATIONS: Final = 30 * TILE_PIXELS**2
 """Per page."""
 MAX_ATTEMPT_COUNT: Final = 60
 """A column that has been in view this often may be hidden or beside a hole, and is given up."""
+TARGET_WEIGHT: Final = 8.0
 
 _SIDE: Final = 2
 _SUPPORT_DEFICIT: Final = MIN_SWEEPS // 2
+
+
+def create_targets(positions: NDArray[np.float64]) -> Records:
+    """Return the needs of mapped floor that the scout has not seen, each for a square of 1 m."""
+    targets = np.zeros(len(positions), NEED_DTYPE)
+    targets["position"], targets["weight"], targets["deficits"] = (
+        positions,
+        TARGET_WEIGHT,
+        MIN_SWEEPS,
+    )
+    return targets
 
 
 @compile_kernel

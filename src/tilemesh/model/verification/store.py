@@ -28,6 +28,10 @@ _MAX_RAY_SPACING_M: Final = 0.15
 """A coarser sensor verifies only within the distance at which its rays are this dense."""
 _MAX_PAGE_COUNT: Final = 32
 _MAX_SKIPPED_PAGE_COUNT: Final = 12
+_TARGET_PIXELS: Final = 4
+_MAX_TARGET_COUNT: Final = 96
+_TARGET_HEIGHTS_M: Final = (0.5, 2.6)
+_TARGET_FRAME_COUNT: Final = 8
 _MIN_PAGE_RETURN_COUNT: Final = 10
 _MAX_PAGE_AGE_S: Final = 120.0
 """Then a page starts anew, so that its verdicts can overrule those of that time."""
@@ -55,6 +59,7 @@ class VerificationStore:
         self._closed_verdicts: dict[int, bytes] = {}
         """By tile, the coded verdicts of pages that are gone."""
         self._closed_bytes = 0
+        self.targets = needs.create_targets(np.empty((0, 3)))
         self._last_pose = np.full(3, np.inf), np.zeros(3)
         self.sweep_distance_m = 0.0
         """Horizontal, for the latest frame's sensor."""
@@ -64,7 +69,7 @@ class VerificationStore:
     @property
     def nbytes(self) -> int:
         entry_count = len(self._closed_verdicts) + 2 * len(self._skipped_pixels)
-        array_bytes = self.columns.nbytes + self.pages.nbytes
+        array_bytes = self.columns.nbytes + self.pages.nbytes + self.targets.nbytes
         return _FIXED_BYTES + array_bytes + self._closed_bytes + _ENTRY_BYTES * entry_count
 
     def clear(self) -> None:
@@ -79,6 +84,8 @@ class VerificationStore:
         x, y, z = (frame.position - self._grid.origin).tolist()
         max_distance_m = min(MAX_DISTANCE_M, 0.8 * frame.range_m, _MAX_RAY_SPACING_M * min(fx, fy))
         self.sweep_distance_m = max_distance_m - self.pixel_m
+        if len(self.targets):
+            self._age_targets(frame)
         camera = frame_evidence.Camera(
             (x, y, z),
             frame.rotation.astype(np.float32, order="C"),
@@ -123,7 +130,32 @@ class VerificationStore:
         self._charge(needs.NEED_OPERATIONS * len(self.pages))
         x, y, z = map(float, self._grid.origin)
         keys = np.ascontiguousarray(self.pages["key"])
-        return needs.list_needs(self.columns, keys, (x, y, z), self.pixel_m)
+        return np.append(
+            needs.list_needs(self.columns, keys, (x, y, z), self.pixel_m), self.targets
+        )
+
+    def add_targets(self, tile: int, is_open: NDArray[np.bool_]) -> None:
+        """Let the scout look for the mapped floor that `is_open`, a mask of `SHAPE`.
+
+        A ramp or a landing above the camera starts no column until the scout has climbed over it.
+        """
+        count, grid = TILE_PIXELS // _TARGET_PIXELS, self._grid
+        counts = is_open.reshape(count, _TARGET_PIXELS, count, _TARGET_PIXELS, -1).sum(axis=(1, 3))
+        sizes_m = *[_TARGET_PIXELS * self.pixel_m] * 2, grid.cell_m
+        positions = (np.argwhere(counts > _TARGET_PIXELS) + 0.5) * sizes_m + grid.get_tile_origin(
+            tile
+        )
+        self.targets = np.append(self.targets, needs.create_targets(positions))[-_MAX_TARGET_COUNT:]
+
+    def _age_targets(self, frame: SensorFrame) -> None:
+        """A target that the camera could have seen has its columns by now, or is hidden."""
+        offsets_m = frame.position - self.targets["position"]
+        is_near = np.hypot(offsets_m[:, 0], offsets_m[:, 1]) < self.sweep_distance_m
+        is_near &= (offsets_m[:, 2] > _TARGET_HEIGHTS_M[0]) & (
+            offsets_m[:, 2] < _TARGET_HEIGHTS_M[1]
+        )
+        self.targets["weight"] -= is_near * needs.TARGET_WEIGHT / _TARGET_FRAME_COUNT
+        self.targets = self.targets[self.targets["weight"] > 0]
 
     def get_verdicts(self, tile: int) -> Verdicts | None:
         data = self._closed_verdicts.get(tile)

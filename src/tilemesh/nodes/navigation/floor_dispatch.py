@@ -9,12 +9,11 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration.arrays import Doubles
-from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_SITE, PATCH_AREA_M2, PATCH_COUNT
-from tilemesh.model.field.site_codes import MASK
+from tilemesh.model.field.layout import PATCH_AREA_M2
 from tilemesh.model.field.views import TileView
 from tilemesh.model.verification import layer
+from tilemesh.model.verification.open_floor import mark_open_floor
 from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest
-from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
@@ -28,20 +27,6 @@ _FLIGHT_PER_M2: Final = 0.3
 _TIMEOUT_FLIGHT_M: Final = 60.0
 _RESULT_DELAY_S: Final = 12.0
 """From the end of an assignment until the tablet has its verdicts."""
-_CLEARANCE_CELLS: Final = 2
-
-
-def measure_floor(view: TileView) -> tuple[float, float]:
-    """Return the nominal m2 of floor in `view` without a verdict, and those that are verified."""
-    masks = view.codes.to_dense()[FIRST_LEVEL_SITE : FIRST_LEVEL_SITE + CELL_COUNT, MASK]
-    is_free = np.pad(view.cells == CELL_FREE, ((0, 0), (0, 0), (0, _CLEARANCE_CELLS)), "edge")
-    is_free[..., -1] = True  # The tile above may have the free space.
-    masks = masks.reshape(TILE_CELLS) * is_free[..., _CLEARANCE_CELLS:]
-    is_floor = np.bitwise_or.reduce(masks, axis=2)[..., None] >> np.arange(PATCH_COUNT) & 1
-    is_floor = is_floor.reshape(*TILE_CELLS[:2], 2, 2).swapaxes(1, 2).reshape(layer.SHAPE[:2])
-    values = layer.unpack_values(view.verification)
-    open_count = np.count_nonzero(is_floor & ~values.any(axis=2))
-    return PATCH_AREA_M2 * int(open_count), PATCH_AREA_M2 * int(layer.mark_verified(values).sum())
 
 
 class FloorDispatcher:
@@ -54,7 +39,9 @@ class FloorDispatcher:
         """By scout."""
 
     def record_view(self, tile: int, view: TileView) -> None:
-        self._open_m2[tile], verified_m2 = measure_floor(view)
+        self._open_m2[tile] = PATCH_AREA_M2 * mark_open_floor(view).any(axis=2).sum()
+        is_verified = layer.mark_verified(layer.unpack_values(view.verification))
+        verified_m2 = PATCH_AREA_M2 * is_verified.sum()
         if verified_m2 < self._verified_m2[tile] - _MIN_LOST_M2:
             self._round_counts[tile], self._verified_m2[tile] = 0, verified_m2
         self._verified_m2[tile] = max(self._verified_m2[tile], verified_m2)

@@ -5,7 +5,7 @@ floor. The rest waits for the tablet's permit, as appearance does, unless the si
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import Final
 
@@ -14,7 +14,7 @@ import numpy as np
 from tilemesh.model.field.site_codes import BLANK_CODES
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes
-from tilemesh.model.verification import layer
+from tilemesh.model.verification import layer, open_floor
 from tilemesh.model.verification.layer import Verdict, Verdicts
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.nodes.mesh_node import NodeContext
@@ -100,6 +100,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         """By tile, `_mark_gains` of what the map holds or has been sent."""
         self._requested_tiles: set[int] = set()
         self._unread_tiles: set[int] = set()
+        self._untargeted_tiles: set[int] = set()
+        """Of the scout's area: those whose read has not started, and not ended."""
         self._shift_count, self._sensed_at = 0, -math.inf
 
     @property
@@ -127,9 +129,10 @@ class VerificationWriter(TileWriter[FrozenDelta]):
                 entry = self._tiles.setdefault(tile, _Tile(now + self._get_interval_s(tile)))
                 entry.uncertainty_m = max(entry.uncertainty_m, localizer.uncertainty_m)
 
-    def read_tiles(self, tiles: Iterable[int]) -> None:
-        """Learn what is verified in `tiles`, so that the scout spends no frames on it."""
-        self._unread_tiles = set(tiles)
+    def read_tiles(self, tiles: Collection[int]) -> None:
+        """Learn what is verified in `tiles` and what is not, for the scout's flight."""
+        self._unread_tiles, self._untargeted_tiles = set(tiles), set(tiles)
+        self.store.targets = self.store.targets[:0]
 
     def request_tiles(self, tiles: Iterable[int]) -> None:
         """Write the verdicts on `tiles` at once, from now on."""
@@ -229,6 +232,10 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         held, verdicts = layer.unpack_values(base.verification), self.store.get_verdicts(tile)
         entry, held_gains = self._tiles.get(tile), _mark_gains(held)
         self.store.skip_verified_pixels(tile, layer.mark_verified(held))
+        if tile in self._untargeted_tiles:
+            self._untargeted_tiles.remove(tile)
+            self._context.platform.charge_operations(open_floor.OPERATIONS)
+            self.store.add_targets(tile, open_floor.mark_open_floor(base))
         self._finish_tile(tile)
         self._held_gains.pop(tile, None)
         self._held_gains[tile] = held_gains | _mark_gains(verdicts.values if verdicts else held)

@@ -22,9 +22,9 @@ _HATCHES: Final = {
 _PAPER_COLORS: Final = {Space.UNKNOWN: "#c4c8ce"}
 """In grey, the screen's unknown space is nearly as dark as a hole."""
 _UNVERIFIED_STYLE: Final[dict[str, Any]] = {
-    "facecolor": (UNVERIFIED_LEGEND[1], 0.55),
+    "facecolor": (UNVERIFIED_LEGEND[1], 0.45),
     "edgecolor": "black",
-    "hatch": "|||",
+    "hatch": "||",
     "linewidth": 0,
 }
 """Drawn over the walkable floor, whose own pattern shows through."""
