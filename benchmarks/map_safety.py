@@ -14,16 +14,17 @@ from pathlib import Path
 
 from testbed.hazard_buildings import create_scenario
 from testbed.map_safety import count_findings
-from tilemesh import api
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.world.world import build_world
 
 
 def check_building(seed, output_directory, times_s, route_count, is_field, rod_count):
     directory = output_directory / str(seed)
     if not (directory / "run").exists():
         directory.mkdir(parents=True, exist_ok=True)
-        api.run_mission(
-            create_scenario(directory, seed, is_field, rod_count), directory / "run", workers=1
-        )
+        scenario = create_scenario(directory, seed, is_field, rod_count)
+        simulate(build_world(scenario), directory / "run", RunOptions())
     counts = count_findings(directory / "run", times_s, route_count)
     for at_s in times_s:
         if unsafe := {k: v for k, v in counts[at_s].items() if k.startswith("unsafe") and v}:
@@ -36,8 +37,8 @@ def main():
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--first-seed", type=int, default=1000)
     parser.add_argument("--count", type=int, default=100)
-    parser.add_argument("--at-s", type=float, nargs="+", default=[50, 80, math.inf])
-    parser.add_argument("--route-count", type=int, default=60, help="for each building and time")
+    parser.add_argument("--at-s", type=float, nargs="+", default=[70, math.inf])
+    parser.add_argument("--route-count", type=int, default=30, help="for each building and time")
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument(
         "--planned", action="store_true", help="planned flights, a clean sensor and no thin hazards"

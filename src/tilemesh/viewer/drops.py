@@ -54,7 +54,7 @@ def is_drop(
     layer += layer < len(column) and column[layer] != CELL_FREE
     if layer >= len(column) or column[layer] != CELL_FREE:
         return False
-    surface, free_layer = probe_floor(column, line, layer, 0)
+    surface, free_layer = probe_floor(column, line, layer, 0, math.nan)
     if surface >= floor - step:
         return False
     has_bottom = not (math.isnan(surface) or math.isnan(_find_top(line, surface - 0.1, floor)))

@@ -397,7 +397,7 @@ def _probe_run(
     unsupported = Space.BLOCKED.value if has_obstacle else Space.UNKNOWN.value
     if layer < 0:
         return unsupported, math.nan, 0.0
-    floor, free_layer = probe_floor(column, line, layer, 0)
+    floor, free_layer = probe_floor(column, line, layer, 0, math.nan)
     if math.isnan(floor):
         return (Space.HOLE.value if free_layer + 1 <= level else unsupported), math.nan, 0.0
     end_layer = find_run_end(column, layer)

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN, TileGrid, Vector
 from tilemesh.viewer.floor_plan import MAX_ROOM_HEIGHT_M, WALKABLE_SPACES, FloorPlan, Space
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, PIXELS_PER_CELL, WALL_BOTTOM
-from tilemesh.viewer.volume import Volume, probe_floor
+from tilemesh.viewer.volume import SLAB_CELLS, Volume, probe_floor
 
 _LEVEL_TOLERANCE_M: Final = 0.35
 """A tap further from the floor's level is on a slope, or on a surface picked in 3D."""
@@ -67,7 +67,7 @@ def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) ->
         return MeasurementEnd((x_m, y_m, level_m + float(plan.elevation_m[i, j])), "surface")
     level_m += _find_rim_elevation(plan, i, j)
     layer = min(int((level_m + _LEVEL_TOLERANCE_M - grid.origin[2]) / grid.cell_m), len(column) - 1)
-    floor, free_layer = probe_floor(column, line, layer, 0)
+    floor, free_layer = probe_floor(column, line, layer, 0, SLAB_CELLS)
     if math.isnan(floor):
         # No cell of a narrow shaft is free, and it is open as far as its wall was seen.
         bottom = float(free_layer)
@@ -95,7 +95,7 @@ def _find_obstacle_top(
         for z_m in (floor.level_m, min(floor.top_m, floor.level_m + MAX_ROOM_HEIGHT_M))
     )
     for layer in reversed(range(max(first, 0), min(stop, len(column)))):
-        top = probe_floor(column, line, layer, first)[0]
+        top = probe_floor(column, line, layer, first, math.nan)[0]
         if column[layer] == CELL_FREE and not math.isnan(top):
             return grid.origin[2] + top * grid.cell_m
     return floor.level_m

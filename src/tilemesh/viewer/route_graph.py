@@ -18,6 +18,7 @@ from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
     MIN_LOW_BARRIER_M,
+    SLAB_CELLS,
     STEP_RADIUS_PIXELS,
     find_run_end,
     probe_ceiling,
@@ -154,7 +155,8 @@ def _find_surfaces(
         while layer < len(column):
             end_layer = find_run_end(column, layer)
             if end_layer > layer:
-                floor, free_layer = probe_floor(column, line, layer, layer - 3)
+                # Stairs that were seen only from below give a route, which scouts can verify.
+                floor, free_layer = probe_floor(column, line, layer, layer - 3, SLAB_CELLS)
                 ceiling = probe_ceiling(column, line, end_layer)
                 heights[1, x, y, z] = ceiling * cell_m
                 heights[2, x, y, z] = probe_obstacle(line, layer) * cell_m
@@ -444,7 +446,7 @@ def mark_drop_edges(
                     edges[x, y, z] |= 1 << move
                 column = cells[i, j]
                 layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
-                floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3)
+                floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3, math.nan)
                 if free_layer >= layer or floor >= layer - 2:
                     continue
                 # A free cell at the feet, on an occupied one, is a crack at the top of a ramp.

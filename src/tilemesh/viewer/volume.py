@@ -44,8 +44,8 @@ MIN_LOW_BARRIER_M: Final = 0.2
 """The patch of a single step's riser ends less than this above that step."""
 STEP_RADIUS_PIXELS: Final = 3
 """Within this distance, stairs span over MAX_CLIMB_M, and a single step does not."""
-_SLAB_CELLS: Final = 0.5
-"""The assumed thickness of a slab or a flight of stairs that was seen only from above."""
+SLAB_CELLS: Final = 0.5
+"""The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
 _MIN_SHEET_CELLS: Final = 0.05
 """Crossings that are nearer to each other are the same side of a slab."""
 
@@ -155,12 +155,16 @@ def find_run_end(column: NDArray[np.uint8], layer: int) -> int:
 
 @compile_kernel(nogil=True)
 def probe_floor(
-    column: NDArray[np.uint8], line: NDArray[np.uint8], layer: int, lowest_layer: int
+    column: NDArray[np.uint8],
+    line: NDArray[np.uint8],
+    layer: int,
+    lowest_layer: int,
+    thickness: float,
 ) -> tuple[float, int]:
     """Descend from the free cell at `layer` through known cells to the first surface.
 
-    Returns its height, or NaN if there is none or it was seen only from below, and the lowest free
-    layer on the way.
+    Returns its height, or NaN if there is none, and the lowest free layer on the way. A surface
+    that was seen only from below is `thickness` above its underside, and none if that is NaN.
     """
     free_layer = layer
     for current in range(layer, max(lowest_layer, 0) - 1, -1):
@@ -168,7 +172,7 @@ def probe_floor(
             free_layer = current
         if line[current, FLOOR]:
             height = current + (line[current, FLOOR] - 1) / CROSSING_STEPS
-            return math.nan if line[current, IS_UNDERSIDE] else height, free_layer
+            return height + (thickness if line[current, IS_UNDERSIDE] else 0), free_layer
         if column[current] == CELL_UNKNOWN:
             break
     return math.nan, free_layer
@@ -188,7 +192,7 @@ def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer:
     if codes[FLOOR] and not codes[IS_UNDERSIDE]:
         top = end_layer + (codes[FLOOR] - 1) / CROSSING_STEPS
         if top - height < _MIN_SHEET_CELLS:
-            return float(min(end_layer, top - _SLAB_CELLS))
+            return float(min(end_layer, top - SLAB_CELLS))
     return float(height)
 
 

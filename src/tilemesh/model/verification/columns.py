@@ -31,6 +31,7 @@ MIN_BARRIER_SCORE: Final = 8
 MIN_DROP_SCORE: Final = 5
 PASS_WEIGHT: Final = 8
 """One ray that passes through the floor outweighs this many that end on it."""
+ROUGHNESS_PER_CM2: Final = 10
 
 COLUMN_DTYPE: Final = np.dtype(
     [
@@ -40,6 +41,9 @@ COLUMN_DTYPE: Final = np.dtype(
         ("return_count", np.uint8),
         ("central_count", np.uint8),
         ("attempt_count", np.uint8),  # Frames that had it in range, hidden or not.
+        ("ray_count", np.uint8),  # Those that enter the surface.
+        ("pass_count", np.uint8),  # Those that end under it.
+        ("roughness", np.uint8),  # The variance of the heights of one frame's returns.
         ("relief_score", np.int8),  # Each score rises with the frames that show its hazard.
         ("pass_score", np.int8),
         ("drop_score", np.int8),
@@ -53,6 +57,10 @@ _MIN_CENTRAL_COUNT: Final = 2
 _MAX_RETURNS_PER_CENTRAL: Final = 8
 """The rim and the far wall of a hole give returns near a pixel's border only."""
 _MAX_FLAT_RISE_M: Final = 0.07
+_MAX_SMOOTH_CM: Final = 2.0
+_MIN_RAYS_PER_PASS: Final = 80
+_MIN_ROUGH_RAYS_PER_PASS: Final = 330
+"""Few rays pass a grating of deep bars, whose sides make level floor look rough."""
 _FLAT, _UNEVEN, _LOW, _CONFINED, _BARRIER, _DROP = map(int, list(Verdict)[1:])
 
 
@@ -128,7 +136,7 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
         return _CONFINED
     if sweeps < MIN_SWEEPS or HIT_SWEEPS <= top_sweeps < MIN_SWEEPS or not is_supported(column):
         return 0
-    is_uneven = column.relief_score > 0
+    is_stepped, ray_count, pass_count = False, 0, 0
     for i in range(x - 1, x + 2):
         for j in range(y - 1, y + 2):
             page = find_page(window, i, j, float(column.z), MAX_STEP_M)
@@ -139,10 +147,14 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
             if not (is_wall and other.pass_score <= 0):
                 if not is_supported(other):
                     return 0
-                is_uneven |= abs(other.z - column.z) > _MAX_FLAT_RISE_M
+                is_stepped |= abs(other.z - column.z) > _MAX_FLAT_RISE_M
+                ray_count, pass_count = ray_count + other.ray_count, pass_count + other.pass_count
+    is_rough = column.roughness > ROUGHNESS_PER_CM2 * _MAX_SMOOTH_CM**2 and not is_stepped
+    if ray_count < pass_count * (_MIN_ROUGH_RAYS_PER_PASS if is_rough else _MIN_RAYS_PER_PASS):
+        return 0
     if top_sweeps < 0:
         return _LOW
-    return _UNEVEN if is_uneven else _FLAT
+    return _UNEVEN if is_stepped or column.relief_score > 0 else _FLAT
 
 
 @compile_kernel

@@ -19,6 +19,7 @@ from tilemesh.model.verification.columns import (
     MIN_DROP_SCORE,
     MIN_SWEEPS,
     PASS_WEIGHT,
+    ROUGHNESS_PER_CM2,
     SLICE_COUNT,
     SLICE_M,
     SWEEPS_PER_HIT,
@@ -64,6 +65,7 @@ _MAX_FRAME_WEIGHT: Final = 12
 _TOTAL_DTYPE: Final = np.dtype(
     [
         ("sum", np.int16),  # Heights are in centimetres above the column's surface.
+        ("square_sum", np.int16),
         ("low", np.int8),
         ("high", np.int8),
         ("return_count", np.uint8),
@@ -178,6 +180,7 @@ def classify_returns(
 def _start_column(column: Record, z: float) -> None:
     column.z, column.is_wall = z, False
     column.frame_count = column.return_count = column.central_count = 0
+    column.ray_count = column.pass_count = column.roughness = 0
     column.relief_score = column.pass_score = column.drop_score = column.barrier_score = 0
     for index in range(SLICE_COUNT):
         column.sweeps[index] = 0
@@ -236,6 +239,7 @@ def _add_return(
             total.low, total.high = min(total.low, height_cm), max(total.high, height_cm)
             if kind == _GROUND and height < _GROUND_TOLERANCE_M and total.return_count < 100:
                 total.sum += height_cm
+                total.square_sum = min(total.square_sum + height_cm * height_cm, 2**15 - 1)
                 total.return_count += 1
                 total.central_count += is_central
 
@@ -274,6 +278,12 @@ def _update_support(column: Record, total: Record) -> None:
     if total.return_count:
         column.frame_count = min(column.frame_count + 1, _MAX_FRAME_WEIGHT)
         column.z += total.sum / total.return_count / 100 / column.frame_count
+        count = as_int(total.return_count)
+        if count > 1:
+            variance = (total.square_sum - float(total.sum) * total.sum / count) / (count - 1)
+            change = min(max(ROUGHNESS_PER_CM2 * variance, 0.0), 255.0) - column.roughness
+            weight = (count - 1) / (count - 1 + 0.6 * column.return_count)
+            column.roughness = round(column.roughness + weight * change)
         if column.return_count > 150:
             column.return_count, column.central_count = (
                 column.return_count // 2,
@@ -322,6 +332,10 @@ def _probe_floor(
                 drop_count += height < -_DROP_DEPTH_M
     if pass_count and _descends(camera, window, float(column.z), dx, dy):
         return
+    if column.ray_count > 200:
+        column.ray_count, column.pass_count = column.ray_count // 2, column.pass_count // 2
+    column.ray_count += ray_count
+    column.pass_count += pass_count
     change = PASS_WEIGHT * pass_count - (ray_count - pass_count)
     column.pass_score = max(min(column.pass_score + change, 8 * PASS_WEIGHT), -2 * PASS_WEIGHT)
     if ray_count:
