@@ -51,6 +51,18 @@ def test_priority_region_precedes_geometry_which_precedes_small_gains():
     assert queue.is_empty
 
 
+def test_geometry_view_for_a_wiped_tablet_is_compared_again_for_its_markings():
+    queue = FeedQueue(range(1), has_history=True)
+    request = FeedRequest(0, 0, SessionId(1, 1), 0, 0, 0, (), (), is_resyncing=True)
+    queue.record_request(0.0, request, lambda tile: 2)
+    assert queue.is_required(0)
+    batch = FeedViews(
+        0, 0, SessionId(1, 1), 1, 0, False, (CodedView(0, 2, 0, Quality.GEOMETRY, b""),)
+    )
+    queue.record_batch(1.0, FeedPriority.GEOMETRY, batch, CREDIT)
+    assert queue.list_unmeasured_tiles(1.0) == [0]
+
+
 def test_small_gains_wait_while_the_tablet_accepts_no_refinements():
     queue = create_queue([0.01])
     assert pop_batch(queue, 30, CREDIT._replace(accepts_refinements=False))[1] == []

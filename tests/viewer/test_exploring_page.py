@@ -85,12 +85,12 @@ def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
     assert tablet.fetch_json("changes") == []
     card = mark_floor(tablet, 1)
     expect(card).to_have_class("card stack warning")
-    expect(card).to_contain_text("Seen since the mark0 of 20 tiles")
+    expect(card).to_contain_text("Tiles seen since the mark0 of 20")
     advance_mission(swarm, tablet, 180)
     seen_tiles = tablet.fetch_json("status")["priority_seen_tiles"]
     assert len(seen_tiles) >= 15
-    expect(card).to_contain_text(f"Seen since the mark{len(seen_tiles)} of 20 tiles")
-    expect(tablet.page.locator("#change-banner")).to_contain_text("Changed: floor 1.")
+    expect(card).to_contain_text(f"Tiles seen since the mark{len(seen_tiles)} of 20")
+    expect(tablet.page.locator("#change-banner")).to_contain_text("Changed on floor 1:")
     expect(tablet.page.locator("#floor-1")).to_contain_text("CHANGED")
     assert all(125 < change["t"] <= 180 for change in tablet.fetch_json("changes"))
     assert tablet.fetch_json("changes?at_s=125") == []
@@ -141,15 +141,15 @@ def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
     expect(tablet.page.locator("#floor-0")).to_contain_text(re.compile(r"\d+ (s|min) ago"))
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=0").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
-    assert f"this floor have not been seen for {ages_s[0]:.0f} s".encode() in text.stdout
+    assert f"this floor were observed {ages_s[0]:.0f} s ago".encode() in text.stdout
     tablet.select_floor(0)
     tablet.press_button("Route")
     tablet.tap_position((10, 3, 0))
-    expect(tablet.page.locator("#tool-panel")).to_contain_text("Parts have not been seen for")
+    expect(tablet.page.locator("#tool-panel")).to_contain_text("Parts were observed")
     # One flying scout hides the banners about landed and spent scouts, but not the age.
     status["drones"] = [{**d, "is_landed": False, "flight_s": 60} for d in status["drones"]]
     tablet.page.route("**/api/status*", lambda route: route.fulfill(json=status))
-    expect(tablet.page.locator("#notices .unobserved")).to_contain_text("have not been seen for")
+    expect(tablet.page.locator("#notices .unobserved")).to_contain_text("ago or earlier")
     tablet.page.unroute_all(behavior="wait")
 
 

@@ -79,10 +79,12 @@ def test_openings_are_marked_and_unseen_spaces_are_listed(swarm, tablet):
     early_share = tablet.fetch_json("progress")[0]["explored_share"]
     early_pixel_count = wait_until(lambda: count_opening_pixels(tablet))
     assert advance_mission(swarm, tablet, 56)["cut_off_floors"] == []
-    advance_mission(swarm, tablet, 108)
+    age_s = 108 - advance_mission(swarm, tablet, 108)["floor_observed_s"][0]
     progress = tablet.fetch_json("progress")[0]
     assert early_share < progress["explored_share"] < 1
-    expect(button).to_have_text(f"0{int(100 * progress['explored_share'])}%Has route")
+    is_old = age_s > tablet.fetch_json("layout")["observation_timeout_s"]
+    age = f"{age_s:.0f} s ago" * is_old
+    expect(button).to_have_text(f"0{int(100 * progress['explored_share'])}%Has route{age}")
     spaces = panel.locator(".card", has_text="Each may be a void").get_by_role("button")
     expect(spaces).to_have_count(len(progress["unseen_spaces"]))
     assert progress["unseen_spaces"]

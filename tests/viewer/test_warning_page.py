@@ -57,7 +57,7 @@ def test_change_stays_if_the_tablet_forgets_it_and_goes_if_the_map_closes_it(ope
     status["tile_uncertainties_m"][20] = 0.6
     status["tile_sequences"][0] += 1
     status["tile_versions"][0] += 1
-    expect(tablet.page.locator("#change-banner")).to_contain_text("Changed: floor 1.")
+    expect(tablet.page.locator("#change-banner")).to_contain_text("Changed on floor 1:")
     expect(tablet.page.locator("#change-banner")).to_contain_text("Positions are uncertain")
     tablet.load_page()
     expect(tablet.page.locator("#change-banner")).to_be_visible()

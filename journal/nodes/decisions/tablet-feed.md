@@ -1,5 +1,7 @@
 # The tablet's feed
 
+**Superseded** by [the pushed feed](pushed-feed.md).
+
 ## Push, not pull
 
 A request from the tablet crosses up to seven hops before any view starts back, and the tablet cannot

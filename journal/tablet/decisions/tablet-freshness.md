@@ -1,5 +1,7 @@
 # Freshness on the tablet
 
+**Superseded** in its tile states by [observation times](observation-times.md).
+
 ## The problem
 
 With floor 2 of `demo` partitioned, the Trust view showed 36 of 36 tiles as current at 64% true coverage.

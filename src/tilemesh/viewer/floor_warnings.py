@@ -81,8 +81,8 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     observed_s = ObservationTimes(tablet_map.layout, snapshot).compute_floor_time(floor)
     if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
         warnings.append(
-            f"Parts of this floor have not been seen for {age_s:.0f} s. "
-            "A collapse since then is not on this plan."
+            f"Parts of this floor were observed {age_s:.0f} s ago. "
+            "A collapse since then may not be on this plan."
         )
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
     silent_count = sum(not drone.is_recent for drone in drones)

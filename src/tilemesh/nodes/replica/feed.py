@@ -249,7 +249,9 @@ class Feed:
             if (state := self._service.load_state(tile)) is None:
                 continue
             version = self._service.get_tile_version(tile)
-            is_full = state.appearance or priority != FeedPriority.GEOMETRY
+            # A tablet that has lost its map gets all geometry first, at a tenth of the bytes.
+            has_appearance = state.appearance and not queue.is_required(tile)
+            is_full = has_appearance or priority != FeedPriority.GEOMETRY
             quality = Quality.FULL if is_full else Quality.GEOMETRY
             quality = max(quality, queue.get_sent_version(tile).quality)
             view = model.build_view(state, quality if queue.is_pending(tile) else Quality.EVIDENCE)

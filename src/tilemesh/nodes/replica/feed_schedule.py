@@ -211,8 +211,9 @@ class FeedQueue:
             row = self._get_row(view.tile)
             row["sent_version"], row["sent_quality"] = view.version, view.quality
             row["sequence"], row["is_pending"] = batch.sequence, view.quality < Quality.FULL
+            may_lack_markings = row["is_required"] and row["is_pending"]
+            row["gain_m2"], row["color_gain"] = math.nan if may_lack_markings else 0.0, 0.0
             row["is_required"] = row["is_sighted"] = False
-            row["gain_m2"] = row["color_gain"] = 0.0
             if view.quality == Quality.FULL:
                 interval_s = _REGION_INTERVAL_S if row["is_priority"] else _REFINEMENT_INTERVAL_S
                 row["refine_at"] = now + interval_s

@@ -1,7 +1,7 @@
 // How long ago a part of the map was observed, and how to name its version.
 
 import { formatClock, formatDuration } from "./format.js";
-import { TileState } from "./grid.js";
+import { TileState, listTileFloors } from "./grid.js";
 import { state } from "./store.js";
 
 const STATE_NAMES = Object.keys(TileState).map((name) => name.toLowerCase());
@@ -17,6 +17,13 @@ export function getStateName(tile) {
 export function getUnobservedAge(timesS) {
   const ageS = state.status.t - Math.min(...timesS.filter((t) => t !== null));
   return ageS > state.layout.observation_timeout_s ? ageS : 0;
+}
+
+/** A restart may have lost tiles of `floor`, so that its totals say nothing. */
+export function mayLackTiles(floor) {
+  const { unverified_tiles: tiles = [], tile_sequences: sequences } = state.status ?? {};
+  const hasNoRecord = !state.layout.is_live && state.status?.last_record_s === 0;
+  return hasNoRecord || listTileFloors(tiles.filter((tile) => !sequences[tile])).includes(floor);
 }
 
 /** Turns an observation time into "1:20, 35 s ago". 0 is an unknown time. */

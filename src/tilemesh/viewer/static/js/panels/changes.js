@@ -47,7 +47,7 @@ function* describeChanges(changes, title, predicate) {
   if (!changes.length) return;
   const floors = [...new Set(changes.map(({ floor }) => floor))].sort((a, b) => a - b);
   const area = formatArea(changes.reduce((sum, change) => sum + change.area_m2, 0));
-  yield `${title}: ${formatFloors(floors)}. ${area} ${predicate} (${formatClock(changes[0].t)}).`;
+  yield `${title} on ${formatFloors(floors)}: ${area} ${predicate} (${formatClock(changes[0].t)}).`;
 }
 
 export function listNewChanges() {

@@ -2,8 +2,7 @@
 
 import { createElement, getElement } from "../dom.js";
 import { formatCount, formatDuration, formatShare } from "../format.js";
-import { listTileFloors } from "../grid.js";
-import { getUnobservedAge } from "../observation.js";
+import { getUnobservedAge, mayLackTiles } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { selectFloor } from "../sync.js";
 import { listNewChanges } from "./changes.js";
@@ -32,13 +31,6 @@ function isUnknown(floor) {
   if (!layout.is_live && status.last_record_s === 0) return true;
   const isListening = status.restarted_s !== null && !status.is_roster_complete;
   return isListening && status.unheard_floors.includes(floor);
-}
-
-/** A restart may have lost tiles of `floor`, so that its explored share says nothing. */
-function mayLackTiles(floor) {
-  const { unverified_tiles: tiles = [], tile_sequences: sequences } = state.status ?? {};
-  const hasNoRecord = !state.layout.is_live && state.status?.last_record_s === 0;
-  return hasNoRecord || listTileFloors(tiles.filter((tile) => !sequences[tile])).includes(floor);
 }
 
 function describeFloor(floor) {

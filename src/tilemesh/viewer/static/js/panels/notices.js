@@ -36,7 +36,8 @@ function* listSilentScoutNotices(status) {
 function* listUnheardFloorNotices(status) {
   const floors = status.unheard_floors.filter((floor) => !status.cut_off_floors.includes(floor));
   if (!floors.length) return;
-  const causes = status.restarted_s === null ? "not reached yet, or cut off" : "no drone is there";
+  const causes =
+    status.restarted_s === null ? "not reached yet, or cut off" : "cut off, or no drone is there";
   yield [
     "no-contact",
     `No contact with ${formatFloors(floors)} in the ` +
@@ -146,8 +147,8 @@ function* listNotices() {
     const duration = formatDuration(Math.min(...agesS.filter(Boolean)));
     yield [
       "unobserved",
-      `Parts of ${formatFloors(unobservedFloors)} have not been seen for ${duration} or more. ` +
-        "A collapse since then is not on the map.",
+      `Parts of ${formatFloors(unobservedFloors)} were observed ${duration} ago or earlier. ` +
+        "A collapse since then may not be on the map.",
     ];
   }
   const uncertainties = status.tile_uncertainties_m;

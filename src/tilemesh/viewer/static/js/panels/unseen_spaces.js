@@ -1,6 +1,7 @@
 // The unseen spaces of the selected floor, largest first.
 
 import { createButton, createCard, createHint } from "../dom.js";
+import { mayLackTiles } from "../observation.js";
 import { state, updateState } from "../store.js";
 import { showPoint } from "../views/stage.js";
 
@@ -17,7 +18,7 @@ function createSpaceButton({ position, volume_m3: volumeM3, has_opening: hasOpen
 
 export function createUnseenSpaceCard() {
   const spaces = state.progress?.[state.floor].unseen_spaces ?? [];
-  if (!spaces.length) return null;
+  if (!spaces.length || mayLackTiles(state.floor)) return null;
   const hint = createHint("Each may be a void, a room, solid material or the outdoors.");
   return createCard("", "Unseen spaces", hint, ...spaces.map(createSpaceButton));
 }

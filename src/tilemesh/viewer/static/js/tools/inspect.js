@@ -18,6 +18,7 @@ import {
   formatObservation,
   formatVersion,
   getStateName,
+  mayLackTiles,
 } from "../observation.js";
 import { findDeckSide, findMarkerSide, isOnPlan, readPixel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
@@ -139,6 +140,10 @@ function createMarkerCards({ floor, position: [x, y] }) {
 function createFloorCard() {
   const progress = state.progress?.[state.floor];
   if (!progress) return null;
+  if (mayLackTiles(state.floor)) {
+    const hint = createHint("The tablet may lack parts of this floor that were mapped.");
+    return createCard("warning", `Floor ${state.floor}: unknown`, hint);
+  }
   const columns = Array.from({ length: getColumnCount() }, (_, column) => column);
   const tiles = columns.flatMap((column) => listColumnTiles(column, state.floor));
   const countTiles = (value) =>

@@ -63,14 +63,14 @@ function createRegionCard(region) {
   const [variant, visit] = describeVisit(region);
   const { priority_seen_tiles: seenTiles, tile_qualities: qualities } = state.status;
   const isPending = !state.status.is_priority_region_saved;
-  const formatTiles = (tiles) => `${tiles.length} of ${region.tiles.length} tiles`;
+  const formatTiles = (tiles) => `${tiles.length} of ${region.tiles.length}`;
   return createCard(
     variant,
     region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`,
     createHint(visit),
     isPending && createHint("Pending: the drones have no copy of this request yet."),
     createDefinitionList({
-      "Seen since the mark": formatTiles(seenTiles),
+      "Tiles seen since the mark": formatTiles(seenTiles),
       "At finest detail": formatTiles(seenTiles.filter((tile) => qualities[tile] === FULL_QUALITY)),
     }),
   );

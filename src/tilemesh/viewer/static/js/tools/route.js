@@ -195,7 +195,7 @@ function createRouteCard(route) {
       createHint(`No route avoids hazard ${formatHazardNumbers(route.hazards)}.`),
     ...listVerificationItems(route),
     ...warnings.map(createHint),
-    ageS && createHint(`Parts have not been seen for ${formatDuration(ageS)}.`),
+    ageS && createHint(`Parts were observed ${formatDuration(ageS)} ago.`),
     createDefinitionList({
       Via: formatFloors(floors),
       "Tightest spot": `${formatClearance(widthM)}${widthM >= MAX_MEASURED_WIDTH_M ? "+" : ""} wide`,
