@@ -38,13 +38,24 @@ def write_mesh(path, mesh, unit_m=1.0, up_axis="z"):
     return path
 
 
-def load_mesh(path, **keys):
+def load_declared_mesh(path, **keys):
     return load_mesh_building(BuildingSection(kind="mesh", path=str(path), **keys))
 
 
+def list_default_keys(path):
+    """Return the keys of `write_mesh`'s defaults, unless the format declares its own."""
+    is_declared = path.suffix.lower() in (".dae", ".glb", ".gltf")
+    return {} if is_declared else {"up_axis": "z", "scale": 1}
+
+
+def load_mesh(path, **keys):
+    return load_declared_mesh(path, **list_default_keys(path) | keys)
+
+
 def create_world(path, *overrides):
-    keys = ['building.kind="mesh"', f'building.path="{path}"', *overrides]
-    return build_world(load_scenario("demo", keys))
+    keys = {"kind": "mesh", "path": str(path), **list_default_keys(path)}
+    defaults = [f"building.{key}={value!r}" for key, value in keys.items()]
+    return build_world(load_scenario("demo", [*defaults, *overrides]))
 
 
 def get_corners(building):

@@ -27,7 +27,7 @@ def test_changed_mesh_is_refused_by_report_and_sweep(tmp_path):
     source.write_text(
         "duration_s = 2\ndrain_s = 0\nswarm = {drones = 5, replicas = 3}\n"
         "sensor = {width = 8, height = 6}\n"
-        "building = {kind = 'mesh', path = 'building.ply', up_axis = 'z'}"
+        "building = {kind = 'mesh', path = 'building.ply', up_axis = 'z', scale = 1}"
     )
     write_mesh(tmp_path / "building.ply", 5)
     run_sweep(tmp_path / "sweep", api.run_mission, source=source)

@@ -30,7 +30,7 @@ OVERRIDES = "swarm.hotspot_drones=0", "faults=[]"
 @pytest.mark.parametrize("seed", [1, 3])
 def test_ceiling_in_front_of_a_wall_is_no_turn(tmp_path, seed):
     section = SITES["home"](seed).load_scenario(tmp_path).building
-    building = {"kind": "mesh", "path": str(section.path), "up_axis": "z"}
+    building = {"kind": "mesh", "path": str(section.path), "up_axis": "z", "scale": 1}
     assert list_lost_planned_scouts(building, seed) == []
 
 

@@ -19,7 +19,7 @@ OPTIONS = create_options({}, monitor=lambda *_: True)
 @pytest.fixture
 def scenario(tmp_path):
     create_storeys(3, 3).export(path := tmp_path / "building.ply")
-    building = {"kind": "mesh", "path": str(path), "up_axis": "z"}
+    building = {"kind": "mesh", "path": str(path), "up_axis": "z", "scale": 1}
     return parse_scenario({"duration_s": 3600, "building": building, "swarm": {"drones": 6}})
 
 

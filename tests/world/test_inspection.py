@@ -27,7 +27,9 @@ def test_command_prints_the_plan_and_draws_it(tmp_path):
 def inspect_box(directory, size_m, *overrides):
     trimesh.creation.box(size_m).export(directory / "site.stl")
     scenario_path = directory / "site.toml"
-    scenario_path.write_text('[building]\nkind = "mesh"\npath = "site.stl"\nscale = 1\n')
+    scenario_path.write_text(
+        '[building]\nkind = "mesh"\npath = "site.stl"\nscale = 1\nup_axis = "z"'
+    )
     options = [f"--set={override}" for override in ("swarm.drones=6", *overrides)]
     return CliRunner().invoke(
         app, ["inspect", str(scenario_path), f"--output={directory / 'plan.png'}", *options]
@@ -45,7 +47,7 @@ def test_building_that_cannot_be_flown_is_still_described_and_drawn(tmp_path):
     assert isinstance(result.exception, ScenarioError)
     assert "building.entrance" in str(result.exception)
     assert "12 faces" in result.output
-    assert "the file declares no up axis" in result.output
+    assert "Entrance" in result.output
     assert (tmp_path / "plan.png").exists()
 
 

@@ -1,9 +1,11 @@
 """Rare features of valid mesh files, and files beyond the limits."""
 
+import json
 import struct
 
 import numpy as np
 import pytest
+import trimesh
 from scipy.spatial.transform import Rotation
 
 from testbed.world.houses import create_house, create_world, write_mesh
@@ -21,6 +23,7 @@ from testbed.world.mesh_files import (
     measure_area,
     read_content,
 )
+from testbed.world.mesh_sites import create_boxes
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world import host_limits
@@ -180,3 +183,59 @@ def test_collada_material_without_its_texture_is_grey(tmp_path):
 def test_dark_gltf_factor_keeps_its_precision(tmp_path):
     mesh = read_content(tmp_path / "site.glb", encode_glb(factor=(0.0015, 0.0021, 0.0056)))
     np.testing.assert_allclose(mesh.colors, [(5, 7, 17)], atol=1)
+
+
+@pytest.mark.parametrize("corner_count", [8, 64])
+def test_large_deck_keeps_its_round_opening(tmp_path, corner_count):
+    step_rad = 2 * np.pi / corner_count
+    angles_rad = 1.25 * np.pi - step_rad * (np.arange(corner_count + 1) % corner_count)
+    opening = [(2 + np.cos(angle), 2 + np.sin(angle), 0) for angle in angles_rad]
+    outline = [(0, 0, 0), (60, 0, 0), (60, 40, 0), (0, 40, 0), (0, 0, 0), *opening]
+    mesh = read_content(tmp_path / "deck.obj", encode_obj(outline))
+    assert measure_area(mesh) == pytest.approx(2400 - corner_count * np.sin(step_rad) / 2, abs=0.01)
+
+
+def test_skin_in_its_bind_pose_is_read(tmp_path):
+    scene = trimesh.Scene(create_boxes((0, 0, 0, 1, 2, 1)))
+    files = trimesh.exchange.gltf.export_gltf(scene, embed_buffers=True)
+    document = json.loads(files["model.gltf"])
+    next(node for node in document["nodes"] if "mesh" in node)["skin"] = 0
+    document["skins"] = [{"joints": [len(document["nodes"])]}]
+    document["scenes"][0]["nodes"].append(len(document["nodes"]))
+    document["nodes"].append({"name": "hips"})
+    (path := tmp_path / "figure.gltf").write_text(json.dumps(document))
+    assert len(read_mesh_file(path).triangles) == 12
+
+
+@pytest.mark.parametrize("joint_height_m", [1, 1.1])
+def test_skin_is_compared_with_its_inverse_bind_matrices(tmp_path, joint_height_m):
+    data = create_boxes((0, 0, 0, 1, 2, 1)).export(file_type="glb")
+    end = 20 + struct.unpack_from("<I", data, 12)[0]
+    document, binary = json.loads(data[20:end]), data[end + 8 :]
+    nodes, accessors, views = (document[key] for key in ("nodes", "accessors", "bufferViews"))
+    next(node for node in nodes if "mesh" in node)["skin"] = 0
+    document["skins"] = [{"joints": [len(nodes) + 1], "inverseBindMatrices": len(accessors)}]
+    document["scenes"][0]["nodes"].append(len(nodes))
+    nodes.append({"translation": [2, 0, 0], "children": [len(nodes) + 1]})
+    nodes.append({"translation": [0, joint_height_m, 0]})
+    accessors.append({"bufferView": len(views), "componentType": 5126, "count": 1, "type": "MAT4"})
+    views.append({"buffer": 0, "byteOffset": len(binary), "byteLength": 64})
+    binary += trimesh.transformations.translation_matrix((-2, -1, 0)).T.astype("<f4").tobytes()
+    document["buffers"][0]["byteLength"] = len(binary)
+    text = json.dumps(document).encode()
+    text += b" " * (-len(text) % 4)
+    header = struct.pack("<4sIII4s", b"glTF", 2, 28 + len(text + binary), len(text), b"JSON")
+    path = tmp_path / "figure.glb"
+    path.write_bytes(header + text + struct.pack("<I4s", len(binary), b"BIN") + binary)
+    if joint_height_m == 1:
+        assert len(read_mesh_file(path).triangles) == 12
+    else:
+        with pytest.raises(ScenarioError, match="skins"):
+            read_mesh_file(path)
+
+
+def test_ascii_ply_with_tabs_is_read(tmp_path):
+    data = create_boxes((0, 0, 0, 1, 2, 1)).export(file_type="ply", encoding="ascii")
+    head, separator, tail = data.partition(b"property list ")
+    (path := tmp_path / "box.ply").write_bytes(head + separator + tail.replace(b" ", b"\t"))
+    assert len(read_mesh_file(path).triangles) == 12

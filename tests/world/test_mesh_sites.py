@@ -2,7 +2,10 @@
 
 import numpy as np
 import pytest
+import trimesh
 
+from testbed.world.houses import load_mesh, write_mesh
+from testbed.world.mesh_corpus import cut_openings
 from testbed.world.mesh_sites import (
     create_boxes,
     create_climbing_tunnel,
@@ -14,6 +17,7 @@ from testbed.world.mesh_sites import (
     create_walls,
 )
 from testbed.world.site_loading import load_site
+from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.planning.free_space import FreeSpace
 
 PILES = [(x, y, -8, x + 0.4, y + 0.4, -0.3) for x in (0, 11.6) for y in (0, 7.6)]
@@ -142,3 +146,40 @@ def test_climbing_tunnel_is_entered_and_swept_inside(tmp_path, rise_m):
     assert heights_m[0] == pytest.approx(1.25, abs=0.4)
     assert ((np.abs(y - 3) < 2) & (np.abs(heights_m - 1.5) < 1.5)).all()
     assert building.bounds[0][2] < min(0, rise_m)
+
+
+@pytest.mark.parametrize("is_hollow", [True, False])
+def test_deep_pit_or_pile_adds_no_floor(tmp_path, is_hollow):
+    slab = cut_openings((0, 0, -0.3, 12, 8, 0), (0, 1), [((5, 6), (4, 5))] * is_hollow)
+    pit = cut_openings((4.8, 3.8, -3, 6.2, 5.2, -0.3), (0, 1), [((5, 6), (4, 5))] * is_hollow)
+    mesh = create_storeys(3, has_ground_slab=False)
+    mesh += create_boxes(*slab, *pit, (4.8, 3.8, -3.2, 6.2, 5.2, -3))
+    building = load_mesh(write_mesh(tmp_path / "hall.ply", mesh))
+    assert building.floor_levels_m == (0,)
+    assert building.entrance[2] > 0
+
+
+def test_ribbon_windows_hide_neither_a_storey_without_a_slab_nor_piles(tmp_path):
+    def create_storey(z):
+        bands = (create_walls(z + low, z + high) for low, high in ((0, 0.8), (2.4, 3)))
+        return trimesh.util.concatenate([*bands, create_boxes((0, 0, z + 3, 12, 8, z + 3.3))])
+
+    path = write_mesh(tmp_path / "site.ply", create_storey(0) + create_storey(3.3))
+    assert load_mesh(path).floor_levels_m[:2] == (0, 3.3)
+    piles = [(x, y, -4, x + 0.4, y + 0.4, -0.3) for x in (0, 11.6) for y in (0, 7.6)]
+    path = write_mesh(path, create_storey(0) + create_boxes((0, 0, -0.3, 12, 8, 0), *piles))
+    with pytest.raises(ScenarioError, match=r"set building\.floor_levels_m"):
+        load_mesh(path)
+
+
+@pytest.mark.parametrize(("depth_m", "count"), [(4, 2), (2.5, 3), (3, 5), (25, 4)])
+def test_piles_add_no_floor(tmp_path, depth_m, count):
+    """They equal the columns of an open storey, so the key decides."""
+    corners = [(x, y) for x in np.linspace(0, 11.6, count) for y in np.linspace(0, 7.6, count)]
+    piles = create_boxes(*((x, y, -depth_m, x + 0.4, y + 0.4, -0.3) for x, y in corners))
+    path = write_mesh(tmp_path / "hall.ply", create_storeys(3) + piles)
+    with pytest.raises(ScenarioError, match=r"set building\.floor_levels_m"):
+        load_mesh(path)
+    for levels_m in ((0,), (-depth_m, 0)):
+        building = load_mesh(path, floor_levels_m=levels_m)
+        assert levels_m[0] - 1 < building.bounds[0][2] < levels_m[0] < building.entrance[2]

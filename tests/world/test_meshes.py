@@ -15,23 +15,23 @@ HOUSE_CORNERS = [[0, 0, -0.2], [10, 8, 6]]
 
 
 @pytest.mark.parametrize(
-    ("name", "unit_m", "up_axis", "note"),
+    ("name", "keys"),
     [
-        ("house.stl", 0.001, "z", "millimetres"),
-        ("house.OBJ", 0.01, "y", "centimetres"),
-        ("house.ply", 1, "y", "assuming y"),
-        ("house.drc", 1, "z", "metres"),
-        ("house.glb", 1, "y", ""),
-        ("house.gltf", 1, "y", ""),
+        ("house.stl", {"scale": 0.001, "up_axis": "z"}),
+        ("house.OBJ", {"scale": 0.01, "up_axis": "y"}),
+        ("house.ply", {"scale": 0.0254, "up_axis": "x"}),
+        ("house.drc", {"scale": 1, "up_axis": "z"}),
+        ("house.glb", {}),
+        ("house.gltf", {}),
     ],
 )
-def test_unit_axis_floors_and_entrance_are_found(tmp_path, name, unit_m, up_axis, note):
-    building = load_mesh(write_mesh(tmp_path / name, create_house(), unit_m, up_axis))
+def test_floors_and_entrance_are_found_in_any_unit_and_axis(tmp_path, name, keys):
+    unit_m, up_axis = keys.get("scale", 1), keys.get("up_axis", "y")
+    building = load_mesh(write_mesh(tmp_path / name, create_house(), unit_m, up_axis), **keys)
     np.testing.assert_allclose(get_corners(building), HOUSE_CORNERS, atol=1e-4)
     assert building.floor_levels_m == (0, 3)
     assert building.entrance == pytest.approx((4.6, -0.3, 1.25), abs=0.35)
-    assert note in " ".join(building.notes)
-    assert bool(building.notes) == bool(note)
+    assert building.notes == ()
 
 
 @pytest.mark.parametrize("up_axis", ["x", "y", "z"])
@@ -48,13 +48,6 @@ def test_keys_override_the_file_and_the_geometry(tmp_path):
     building = load_mesh(path, scale=0.3048, up_axis="z", **keys)
     np.testing.assert_allclose(get_corners(building), HOUSE_CORNERS, atol=1e-4)
     assert {key: getattr(building, key) for key in keys} == keys
-
-
-def test_ambiguous_files_name_the_key_to_set(tmp_path):
-    with pytest.raises(ScenarioError, match=r"building\.scale"):
-        load_mesh(write_mesh(tmp_path / "inches.stl", create_house(), 0.0254))
-    with pytest.raises(ScenarioError, match=r"building\.up_axis"):
-        load_mesh(write_mesh(tmp_path / "cube.stl", create_boxes((0, 0, 0, 5, 5, 5))))
 
 
 def test_obj_with_byte_order_mark_crlf_and_latin_1_reads_like_a_clean_one(tmp_path):
@@ -206,8 +199,9 @@ def test_building_without_a_ground_slab_keeps_its_lowest_storey(tmp_path):
         ("duplex.glb", (9.3, 26.6, 8.2), 2, (7.3, -2.4, 4.7)),
     ],
 )
-def test_sample_meshes_need_only_a_path(name, size_m, floor_count, inside_point):
-    world = create_world(get_sample_path(f"meshes/{name.split('.')[0].lower()}/meshes/{name}"))
+def test_sample_meshes_load(name, size_m, floor_count, inside_point):
+    path = get_sample_path(f"meshes/{name.split('.')[0].lower()}/meshes/{name}")
+    world = create_world(path, *["building.scale=0.01"] * (path.suffix == ".obj"))
     assert np.ptp(world.building.vertices, axis=0) == pytest.approx(size_m, abs=0.06)
     assert len(world.building.floor_levels_m) == floor_count
     assert np.linalg.norm(world.flight_plan.flyable_points - inside_point, axis=1).min() < 1

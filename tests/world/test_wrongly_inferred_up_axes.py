@@ -6,22 +6,8 @@ import numpy as np
 from scipy.spatial.transform import Rotation
 
 from testbed.world.axes import TIMES_S, assert_has_heights
-from testbed.world.houses import get_corners, load_mesh, write_mesh
-from testbed.world.mesh_sites import create_boxes
 from testbed.world.recording.captures import OPTICAL_AXES, open_world, render_capture, write_tum
 from tilemesh.scenario.errors import ScenarioError
-
-
-def test_long_warehouse_with_racks_is_upright_or_refused(tmp_path):
-    mesh = create_boxes(
-        *((0, 0, z - 0.2, 80, 16, z) for z in (0, 12)),
-        *((0, y, 0, 80, y + 0.2, 12) for y in (0, 15.8)),
-        *((x, 0, 0, x + 0.2, 16, 12) for x in (0, 79.8)),
-        *((3, y, 0, 77, y + 0.6, 11.5) for y in np.linspace(2.2, 13.2, 5)),
-    )
-    with suppress(ScenarioError):
-        building = load_mesh(write_mesh(tmp_path / "warehouse.obj", mesh))
-        np.testing.assert_allclose(get_corners(building), mesh.bounds, atol=1e-3)
 
 
 def test_climbing_downward_camera_is_upright_or_refused(tmp_path):

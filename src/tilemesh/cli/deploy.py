@@ -84,6 +84,7 @@ def run_planned_nodes(
 ) -> None:
     """Run one planned node, or all of one host's, until the mission ends. Repeat it to restart."""
     from tilemesh.cli.compilation import report_compilation
+    from tilemesh.evaluation.flown_world import restore_mesh_keys
     from tilemesh.evaluation.precompilation import compile_in_background
     from tilemesh.runtime.deployment.deployment import read_config, run_config
     from tilemesh.runtime.mission import Mission
@@ -102,7 +103,8 @@ def run_planned_nodes(
         typer.echo(f"Tablet: {endpoint.url}")
     with report_compilation():
         with compile_in_background():
-            world = build_planned_world(directory.read_scenario(), directory.read_plan())
+            scenario = restore_mesh_keys(directory.read_scenario(), config.building_digest)
+            world = build_planned_world(scenario, directory.read_plan())
         warm_kernels(Mission(world, directory.read_plan(), directory.path, RunOptions()))
     mission_s = (time.time() - config.start_unix_s) * config.speed
     typer.echo(f"Starting {len(config.node_ids)} nodes at mission time {mission_s:.0f} s")

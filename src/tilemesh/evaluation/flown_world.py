@@ -19,8 +19,9 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, Scenario
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.building import Building
-from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
+from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP, Axis
 from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
+from tilemesh.world.mesh_import.loader import convert_to_world
 from tilemesh.world.recording.loader import list_camera_info_topics, list_root_frames
 from tilemesh.world.textures.texture import Texture
 from tilemesh.world.world import (
@@ -42,11 +43,14 @@ _MAX_COLOR_ERROR: Final = 16
 """The mean over the faces and channels, of 255."""
 _RELEASED_MARGIN_M: Final = 1.25
 """Between a mesh and its inferred bounds, in each release that stores no `building_digest`."""
+_INFERRED_AXES: Final[tuple[Axis, ...]] = ("z", "y")
+_INFERRED_SCALES: Final = (1.0, 0.01, 0.001)
 
 
 def rebuild_world(directory: RunDirectory) -> World:
     """Raise `ScenarioError` if the building or the flight plan differs from the run's."""
     scenario, plan = directory.read_scenario(), directory.read_plan()
+    scenario = restore_mesh_keys(scenario, directory.read_run().building_digest)
     try:
         return _build_checked_world(directory, scenario)
     except ScenarioError:
@@ -59,6 +63,28 @@ def rebuild_world(directory: RunDirectory) -> World:
                 with suppress(ScenarioError):
                     return _build_with_reported_offset(directory, scenario)
         raise
+
+
+def restore_mesh_keys(scenario: Scenario, building_digest: str | None) -> Scenario:
+    """Add the `up_axis` and `scale` that give `building_digest`. Earlier releases inferred them."""
+    section = scenario.building
+    if section.kind != "mesh" or building_digest is None or (section.up_axis and section.scale):
+        return scenario
+    file = read_mesh_file(Path(str(section.path)))
+    for reading in _list_mesh_readings(section, file):
+        if convert_to_world(reading, file).compute_digest() == building_digest:
+            return replace(scenario, building=reading)
+    raise ScenarioError(f"{section.path} has changed since the mission was planned")
+
+
+def _list_mesh_readings(section: BuildingSection, file: MeshFile) -> list[BuildingSection]:
+    """Return `section` with each `up_axis` and `scale` that an earlier release could select."""
+    up_axis, scale = section.up_axis or file.up_axis, section.scale or file.scale
+    return [
+        replace(section, up_axis=axis, scale=unit_m)
+        for unit_m in ((scale,) if scale else _INFERRED_SCALES)
+        for axis in ((up_axis,) if up_axis else _INFERRED_AXES)
+    ]
 
 
 def _build_with_reported_offset(directory: RunDirectory, scenario: Scenario) -> World:
@@ -88,10 +114,14 @@ def _list_earlier_sections(section: BuildingSection, plan: MissionPlan) -> list[
             ),
             *(replace(section, camera_info_topic=topic) for topic in topics),
         ]
+    sections = [section]
     if section.search_bounds and any(plan.site_offset):  # They were relative to the offset.
         low, high = map(convert_to_vector, np.add(section.search_bounds, plan.site_offset))
-        return [replace(section, search_bounds=(low, high))]
-    return []
+        sections.append(replace(section, search_bounds=(low, high)))
+    if section.kind == "mesh":
+        file = read_mesh_file(Path(str(section.path)))
+        return [reading for item in sections for reading in _list_mesh_readings(item, file)]
+    return sections[1:]
 
 
 def _build_checked_world(directory: RunDirectory, scenario: Scenario) -> World:
@@ -181,7 +211,7 @@ def _read_flown_mesh(scenario: Scenario, plan: MissionPlan, truth_path: Path) ->
         high = np.subtract(section.bounds[1], plan.site_offset)
     bounds = plan.grid.origin, convert_to_vector(high)
     stored_section = BuildingSection(kind="mesh", path=str(truth_path), up_axis="z", scale=1)
-    for source in section, stored_section:
+    for source in *_list_mesh_readings(section, file), stored_section:
         with suppress(ScenarioError):  # Unless their inference has changed, these are exact.
             inferred = load_building(replace(scenario, building=source))
             search_bounds = compute_search_bounds(scenario, inferred)

@@ -1,8 +1,7 @@
 """Loads a building from a user's mesh file.
 
-A key of the scenario overrides what the file declares, and that overrides what the geometry
-suggests. Inferences are recorded in `Building.notes` and omissions in `Building.warnings`. An
-ambiguous unit or axis is an error that names the key to set.
+A key of the scenario overrides what the file declares. The bounds, floors and entrance may be
+inferred: inferences are recorded in `Building.notes`, and omissions in `Building.warnings`.
 """
 
 from collections.abc import Iterator
@@ -22,27 +21,21 @@ from tilemesh.world.coordinates import (
     describe_site_offset,
     find_site_offset,
 )
+from tilemesh.world.mesh_import.declarations import select_axis_and_scale
 from tilemesh.world.mesh_import.entrance import MainSpace
 from tilemesh.world.mesh_import.extent import crop_open_terrain, find_contained_faces, find_site_box
 from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
-from tilemesh.world.mesh_import.orientation import (
-    check_declared_axis,
-    check_inferred_axis,
-    infer_up_axis,
-)
 from tilemesh.world.mesh_import.rooms import RoomSurvey
 from tilemesh.world.mesh_import.survey import (
     MIN_ROOM_AREA_M2,
     FloorSurvey,
     measure_covered_area,
 )
-from tilemesh.world.mesh_import.units import infer_scale
 from tilemesh.world.planning.free_space import GROUND_DEPTH_M
 from tilemesh.world.raycast import RayCaster
 
 MAX_VOLUME_M3: Final = 3_000_000
 
-_UNIT_NAMES: Final = {1.0: "metres", 0.01: "centimetres", 0.001: "millimetres"}
 _MARGINS_M: Final = np.array([[-1.25], [1.25]])
 """Around and above the mesh, so that drones can reach side doors and holes in the roof."""
 _MAX_RESOLUTION_M: Final = 0.02
@@ -52,7 +45,7 @@ def load_mesh_building(
     section: BuildingSection, radius_m: float = SwarmSection().radius_m
 ) -> Building:
     """Return the building, with an entrance for drones of `radius_m`; raises ScenarioError."""
-    building = _convert_to_world(section, read_mesh_file(Path(str(section.path))))
+    building = convert_to_world(section, read_mesh_file(Path(str(section.path))))
     caster, offset = RayCaster(building), np.array(building.site_offset)
     building = _select_extent(section, building, caster)
     box = np.array(building.bounds)
@@ -98,29 +91,14 @@ def load_mesh_building(
     )
 
 
-def _convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
+def convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
     """Return the building in world coordinates, with bounds that omit stray faces."""
     notes, warnings = list(file.notes), list(file.warnings)
     notes += [
         f"{name} was not found, so any colours in it are missing" for name in file.missing_assets
     ]
     file_box = find_site_box(file.triangles)
-    rooms, scale = RoomSurvey(file.triangles, file_box), section.scale or file.scale
-    up_axis = section.up_axis or file.up_axis
-    if up_axis is None:
-        up_axis = infer_up_axis(rooms, scale)
-        notes.append(f"the file declares no up axis: assuming {up_axis} (building.up_axis)")
-    elif section.up_axis is None:
-        warnings += check_declared_axis(rooms, up_axis, scale)
-    if scale is None:
-        scale = infer_scale(rooms, up_axis)
-        headroom_m = rooms.measure_section(up_axis).headroom * scale
-        notes.append(
-            f"the file declares no unit: assuming {_UNIT_NAMES[scale]}, which makes the rooms "
-            f"about {headroom_m:.1f} m high (building.scale)"
-        )
-    if not (section.up_axis or file.up_axis):
-        check_inferred_axis(rooms, up_axis, scale)
+    up_axis, scale = select_axis_and_scale(section, file, RoomSurvey(file.triangles, file_box))
     rotation = ROTATIONS_TO_Z_UP[up_axis].T
     triangles, box = file.triangles @ rotation, np.sort(file_box @ rotation, axis=0)
     if (resolution_m := file.resolution * scale) > _MAX_RESOLUTION_M:

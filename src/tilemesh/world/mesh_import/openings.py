@@ -36,8 +36,6 @@ class Passage(NamedTuple):
     width: float
     height: float
     has_lintel: bool
-    corner_distance: float
-    """Along the wall, to the nearest surface beside it. If it is a window, this is its sill."""
 
     def is_door(self, scale: float) -> bool:
         """Return whether it is an ordinary doorway at `scale` metres per unit."""
@@ -84,14 +82,12 @@ class _OpeningSearch:
                 has_lintel[has_lintel] = self._find_walls(
                     tops[has_lintel], steps[has_lintel], direction, rises[:, has_lintel]
                 )
-                distances = np.where(is_receding, recesses, np.inf)[:, :, across].min(axis=(0, 2))
                 for index in np.flatnonzero(is_passage):
                     yield Passage(
                         _AXES[up + 3 * bottom],
                         sizes[index, across],
                         sizes[index, up],
                         has_lintel[index],
-                        distances[index] * shorter_sides[index],
                     )
 
     def _find_walls(
