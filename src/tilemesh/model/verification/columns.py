@@ -136,19 +136,24 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
         return _CONFINED
     if sweeps < MIN_SWEEPS or HIT_SWEEPS <= top_sweeps < MIN_SWEEPS or not is_supported(column):
         return 0
-    is_stepped, ray_count, pass_count = False, 0, 0
+    is_stepped = is_x_hit = is_y_hit = False
+    ray_count = pass_count = 0
     for i in range(x - 1, x + 2):
         for j in range(y - 1, y + 2):
             page = find_page(window, i, j, float(column.z), MAX_STEP_M)
             if page < 0:
                 return 0
             other = window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS]
+            is_hit = get_least_sweeps(other, SLICE_COUNT - 1) < HIT_SWEEPS
+            is_x_hit, is_y_hit = is_x_hit or (is_hit and j == y), is_y_hit or (is_hit and i == x)
             is_wall = other.is_wall and get_least_sweeps(other, SLICE_COUNT) < 0
             if not (is_wall and other.pass_score <= 0):
                 if not is_supported(other):
                     return 0
                 is_stepped |= abs(other.z - column.z) > _MAX_FLAT_RISE_M
                 ray_count, pass_count = ray_count + other.ray_count, pass_count + other.pass_count
+    if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
+        return 0
     is_rough = column.roughness > ROUGHNESS_PER_CM2 * _MAX_SMOOTH_CM**2 and not is_stepped
     if ray_count < pass_count * (_MIN_ROUGH_RAYS_PER_PASS if is_rough else _MIN_RAYS_PER_PASS):
         return 0

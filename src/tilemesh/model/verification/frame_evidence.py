@@ -46,7 +46,8 @@ _GROUND_TOLERANCE_M: Final = 0.2
 _SAME_SURFACE_M: Final = 0.3
 _MIN_CAMERA_HEIGHT_M: Final = 0.4
 _CENTRAL_HALF_WIDTH: Final = 0.3
-"""In pixels."""
+_SWEEP_HALF_WIDTH: Final = 0.4
+"""Both in pixels."""
 _MAX_FLAT_RANGE_M: Final = 0.09
 _STAIR_RUN_M: Final = 0.5
 _STAIR_DROPS_M: Final = (0.07, 0.55)
@@ -352,10 +353,12 @@ def _measure_sweep(camera: Camera, depth: Floats, dx: float, dy: float, dz: floa
     if not (radius <= row <= depth.shape[0] - 1 - radius and 1 <= column <= depth.shape[1] - 2):
         return 0
     open_count, limit = 0, slice_depth + camera.pixel_m / 4
-    for index in range(4):
-        i = round(row + radius * (index // 2 - 0.5))
-        j = round(column + scale * camera.pixel_m * (index % 2 - 0.5) / 2)
-        open_count += depth[i, min(max(j, 0), depth.shape[1] - 1)] > limit
+    for side in (-_SWEEP_HALF_WIDTH, _SWEEP_HALF_WIDTH):
+        j = min(max(round(column + scale * camera.pixel_m * side), 0), depth.shape[1] - 1)
+        upper, lower = depth[round(row - radius / 2), j], depth[round(row + radius / 2), j]
+        if max(upper, lower) <= limit:  # That side may be inside a wall that is seen edge-on.
+            return 0
+        open_count += (upper > limit) + (lower > limit)
     hit_probability = min(scale * BAR_M, _MAX_HIT_PROBABILITY) * open_count / 4
     return round(-SWEEPS_PER_HIT * math.log(1 - hit_probability))
 
