@@ -10,6 +10,7 @@ from tilemesh import api
 
 MAX_PIXEL_SHARES = {
     "mapped only: walkable pixel over a drop": 0.002,
+    "mapped only: walkable pixel beside an unmarked drop": 0.02,
     "mapped only: pixel overstates its headroom": 0.001,
 }
 """The model's surface is noisy, and a scout may not have seen a hazard yet."""

@@ -18,3 +18,5 @@
 the width of the gaps differs, and a patch does not record where in its 0.25 m the hits were.
 
 **Test.** `test_grating_with_gaps_of_20_mm_stays_floor` in `tests/model/test_open_grids.py`, an expected failure.
+
+**Since [verified floor](../decisions/verified-floor.md),** that rule and its test are deleted. A grating that rays pass is still red or unverified, whatever its gaps.

@@ -38,3 +38,5 @@ went from 0.78 to 0.64. `demo`, seed 9302, was usable at 55 s with and without t
 and it sent 3% more.
 
 **Tests.** `tests/model/test_open_grids.py`, with an expected failure for that worst grid.
+
+**Superseded** by [verified floor](../decisions/verified-floor.md). `open_grids.py` and its tests are deleted: a grid may be mapped as floor, and is then red or unverified.

@@ -6,7 +6,7 @@
 
 **Cause.** `find_decks` counts the decks of one snapshot from below.
 
-**Not fixed,** and no code was tried. Numbers in the order of discovery need a stored history, which a tablet with a new disk lacks. Names by level would change too, since a deck's level
-is a median that moves while it is mapped. The page names decks by height, each sheet has its level, and each YAML file has `floor_level_m`.
+**Fix.** Sheets and files are named by the deck's height above its floor: "deck at +2.9 m" and `map_deck_290cm.pgm`. Numbers in the order of discovery would need a stored
+history, which a tablet with a new disk lacks. A deck's level is a median, so its name can still change while it is mapped, but a name never passes to a deck at another height.
 
-**Test.** `test_deck_keeps_its_number_when_a_lower_one_appears` in `tests/viewer/test_deck_plans.py` is an expected failure.
+**Test.** `tests/viewer/test_deck_plans.py`.

@@ -29,3 +29,5 @@ the cell's lowest surface as its ceiling, if the cell below is free and it is pa
 handrails blocked the pixel beside them; counting only occupied ones, removing evidence made pixels white. In
 [40 buildings](map-against-true-mesh.md#after-the-fixes-of-decks-low-rails-and-edges), 92 overstated pixels became 65, and the yellow area of one `field-demo`
 floor grew by 8%. Most of the examined rest lay under thin rails, or had over 2.2 m of headroom.
+
+**Since [verified floor](../../model/decisions/verified-floor.md),** each headroom is 0.25 m under the mapped one. A margin of 0.1 m left 11 of 23,304 verified pixels overstated.

@@ -1,0 +1,56 @@
+# Walkable floor takes positive evidence from raw returns
+
+**Problem.** The viewer called floor walkable when nothing in a smoothed surface contradicted it. Covered holes, grids, unhit rails and flattened beams each
+had a guess of their own, and each guess had a counterexample that gave the same map as a harmless scene.
+
+**Design.** [The manual](../../../docs/verified-floor.md) has the rules. A scout judges columns from its own frames, and sends only verdicts. They are a section of their own in
+deltas and views, so the log, the feed and the audit carry them unchanged. The goals were no unsafe verified pixel in 100 buildings, 80% of the floor of
+`field-demo` 60 s after its map is usable, and any route within 60 s of a tap. **None of the three is met.**
+
+## Results
+
+Zero errors were not reached on the tuning seeds: the edges of gratings remain.
+
+## What made it safer
+
+Measured by replaying the logged frames of tuning buildings (seeds 100 to 105, and eight of 1000 to 1024 that had errors) through each scout's columns.
+
+| Rule | Why | Effect |
+|---|---|---|
+| Hits outlast sweeps, a lone return costs half of those needed, and all rays that enter a pixel test it | Rays beside a bar cleared it again, and a hole's far wall looked like support | 27 verdicts over a drop and 12 obstructed became 2 and 0, of 35,000 |
+| Rough, level floor allows one passing ray in 330, and other floor one in 80 | Deep bars stop nearly all rays, but spread their heights by 2.9 cm, against 1.3 cm on floor | 104 over a drop became 29, of 52,000, for 2% of the verified floor |
+| Both sides of a slice must be open, and no pixel between two hit ones is verified | An oblique wall, seen edge-on, hid a pixel's corner | Two obstructed pixels in CI, for 3% |
+
+Rejected:
+
+- One expected hit instead of 1.5 verifies 6 points more of the floor, with 5 obstructed verdicts and 4 over a drop.
+- Support only from rays steeper than 0.4 halves the errors on grids, for 11% of the floor. Deep bars stop steep rays too.
+- A margin of one more pixel around red on the tablet removes 38% of the pixels over a drop, for 9%. The rest lie where no hole was noticed at all.
+- A margin around every unverified pixel removes 70% of them, for 40%.
+- A margin around tubes and beams removed one obstructed verdict of three, for 2.5 to 5%.
+
+## What made it faster
+
+Share of the true walkable floor of `field-demo` at about 110 s, on an ideal mesh and before the last two rules above.
+
+| Flights | Share |
+|---|---|
+| Exploration alone, with 2.5 frames on a pixel in each pass | 0.01 |
+| Each scout verifies its own area afterwards | 0.47 |
+| It leaves minor exploration for later | 0.69 |
+| The tablet assigns areas | 0.78, and 0.71 with the first rule above |
+
+It levels off at 0.84. Unfinished slices take 13 points, floor that no scout reaches in time 6, and the margin at rims 5. A random search of 76 settings of the view planner
+gained little. A ramp above the camera starts no column, so a scout takes targets from the map's unjudged floor. Not tried: summing the sweeps of several scouts, which would put
+counts instead of verdicts on the air, and a flight pattern for stairs.
+
+## What stays, and the size
+
+Deleted: `rails.py`, `open_grids.py`, `may_hide_hole`, `mark_unseen_edges`, `_classify_unseen_gaps`, `_mark_upstands`, and the floor that plans inferred from an underside.
+So floor that is only mapped has more errors than before: in CI's four buildings, up to 0.11% of its pixels are over a drop and 1.3% beside an unmarked one, where the limits were 0.05% and 0.3%.
+
+`_bridge_cracks` and the inference from an underside stay for routes alone. Without the latter, stairs that were seen from below had no route, and without a route the operator cannot send scouts.
+Both give only unverified stretches.
+
+Neither package ends smaller than in the previous release. This change added about 100 lines to `viewer/`, since stretches, the second planner, the overlay, the legend and the request outweigh the guesses.
+It removed 58 from `model/sampling/`, which other work grew by 380.
