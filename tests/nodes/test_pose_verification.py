@@ -89,7 +89,7 @@ def test_restarted_scout_finds_its_restored_pose_in_the_shared_map(start_swarm, 
     assert get_pose_status(swarm, scout)["correction_m"] == pytest.approx((0, 0, 0), abs=0.1)
     swarm.run_for(20)
     name, records = swarm.plan.get_node_name(scout), swarm.read_history("submit")
-    assert not [r for r in records if r["node"] == name and 35 < r["first_seen_s"] < 49.5]
+    assert not [r for r in records if r["node"] == name and 35 < (r["first_seen_s"] or 0) < 49.5]
 
 
 @pytest.mark.parametrize("sensor", [FULL_SENSOR, (), (*FULL_SENSOR, "merge.base=blank")])

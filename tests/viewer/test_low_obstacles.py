@@ -16,8 +16,9 @@ from tilemesh.viewer.routing import RoutePlanner
 def test_partition_between_probe_lines_is_an_obstacle(height_m, space):
     building = BoxMap(origin_z=-0.1)
     building.add_box((6.15, 0, 0), (6.2, 12, 0.15 + height_m))
-    plan = building.compute_plan(0)
+    plan = building.verify_floor().compute_plan(0)
     assert ((Space.FREE, space, Space.FREE) == plan.spaces[23:26].T).all()
+    assert (mark_drivable_pixels(plan)[23:26].T == (True, False, True)).all()
 
 
 def test_stray_low_patch_is_drivable():

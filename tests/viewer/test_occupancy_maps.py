@@ -89,3 +89,30 @@ def test_flat_floor_two_pixels_from_a_bump_and_a_dent_is_free(tmp_path):
     building.volume.crossings[20, 24, 0] = 0
     building.add_box((5, 6, 0), (5.25, 6.25, 0.07))
     assert export_free_pixels(building, 0, tmp_path)[22, 24]
+
+
+def test_rounded_kerb_with_an_unseen_top_is_not_free(tmp_path):
+    building = BoxMap()
+    for x, top_m in ((5.25, 0.18), (5.5, 0.2), (5.75, 0.26)):
+        building.add_box((x, 0, 0), (8, 12, top_m))
+    building.erase_box((6, 0, 0.5), (8, 12, 1))
+    free = export_free_pixels(building, 0, tmp_path)
+    assert (free[:22].all(), free[23].any(), free[32:].all()) == (True, False, True)
+
+
+@pytest.mark.parametrize(("height_m", "top_m"), [(0.15, 0.06), (0.17, 0.08), (0.13, 0.04)])
+def test_beam_whose_top_the_model_has_flattened_is_not_free(tmp_path, height_m, top_m):
+    building = BoxMap()
+    building.add_box((6, 0, 0), (6.25, 12, 0.15 + top_m))
+    building.add_box((6.01, 0, 0), (6.05, 12, 0.15 + height_m))
+    free = export_free_pixels(building, 0, tmp_path)
+    assert (free[:23].all(), free[24].any(), free[26:].all()) == (True, False, True)
+
+
+@pytest.mark.parametrize("slope", [0, 0.3, 1])
+@pytest.mark.parametrize("period", [2, 3, 4])
+def test_beam_whose_sides_are_mapped_with_gaps_is_not_free(tmp_path, slope, period):
+    beam = [(round(slope * y), y) for y in range(48)]
+    building = build_upright_patches((x, y) for x, y in beam if y % period)
+    free = export_free_pixels(building, 0, tmp_path)
+    assert not any(free[pixel] for pixel in beam[1:])

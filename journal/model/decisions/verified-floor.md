@@ -46,11 +46,12 @@ counts instead of verdicts on the air, and a flight pattern for stairs.
 
 ## What stays, and the size
 
-Deleted: `rails.py`, `open_grids.py`, `may_hide_hole`, `mark_unseen_edges`, `_classify_unseen_gaps`, `_mark_upstands`, and the floor that plans inferred from an underside.
+Deleted: `rails.py`, `open_grids.py`, `may_hide_hole`, `mark_unseen_edges`, `_classify_unseen_gaps`, and the floor that plans inferred from an underside.
 So floor that is only mapped has more errors than before: in CI's four buildings, up to 0.11% of its pixels are over a drop and 1.3% beside an unmarked one, where the limits were 0.05% and 0.3%.
 
 `_bridge_cracks` and the inference from an underside stay for routes alone. Without the latter, stairs that were seen from below had no route, and without a route the operator cannot send scouts.
-Both give only unverified stretches.
+Both give only unverified stretches. `_mark_upstands` was deleted and restored: a low beam that falls on verified floor can be mapped from too far for a
+new verdict, so the mapped surface must be able to overrule `FLAT` in a ROS map.
 
-Neither package ends smaller than in the previous release. This change added about 100 lines to `viewer/`, since stretches, the second planner, the overlay, the legend and the request outweigh the guesses.
+Neither package ends smaller than in the previous release. This change added about 130 lines to `viewer/`, since stretches, the second planner, the overlay, the legend and the request outweigh the guesses.
 It removed 58 from `model/sampling/`, which other work grew by 380.

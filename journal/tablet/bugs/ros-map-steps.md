@@ -54,4 +54,4 @@ Other buildings lose 0.1% of their free pixels. The test is `test_beam_whose_sid
 **Open.** Parts of a low beam have neither a top nor sides in the map. `test_beam_that_the_model_has_flattened_entirely_is_not_free` is an expected failure.
 In eight further flights, three beams of 0.18 to 0.22 m kept a free gap one pixel wide, as they did before this fix.
 
-**Superseded** by [verified floor](../../model/decisions/verified-floor.md): only a `FLAT` verdict is free. `test_low_beam_is_never_flat` replaces the tests of flattened beams.
+**Since** [verified floor](../../model/decisions/verified-floor.md), a free pixel also needs a `FLAT` verdict. `test_low_beam_is_never_flat` replaces that expected failure.

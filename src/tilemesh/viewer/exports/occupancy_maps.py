@@ -23,6 +23,10 @@ _MAX_WHEEL_SLOPE_M: Final = 0.13
 """The same within 5 x 5 pixels, over which the model can spread a kerb."""
 _MAX_PARTIAL_STEP_M: Final = 0.05
 """Ground that stays this near to the floor's median height is level, whatever lies beside it."""
+_MAX_STRAY_PATCH_M: Final = 0.3
+_MIN_UPSTAND_PIXELS: Final = 3
+"""Noisy normals leave upright patches on bare floor, nearly all in smaller groups than this."""
+_NEIGHBORS: Final = np.ones((3, 3), bool)
 
 
 class _Dumper(yaml.SafeDumper):
@@ -45,11 +49,18 @@ def _mark_level_ground(plan: FloorPlan) -> NDArray[np.bool_]:
     highest_m = ndimage.maximum_filter(np.where(is_walkable, plan.elevation_m, -np.inf), 3)
     lowest_m = ndimage.minimum_filter(np.where(is_walkable, plan.elevation_m, np.inf), 3)
     is_step = highest_m - lowest_m > _MAX_WHEEL_STEP_M
+    # A beam that falls on verified floor can be mapped from too far for a new verdict.
+    rises_m = np.where(is_walkable, plan.elevation_m + plan.obstacle_m - lowest_m, 0)
+    is_step |= _mark_upstands(rises_m) | (plan.obstacle_m > _MAX_STRAY_PATCH_M)
     is_gentle = is_walkable & ~is_step
     is_smooth = is_gentle & mark_level_pixels(plan.elevation_m)
     if not is_smooth.any():
         return np.asarray(is_smooth)
     median_m = np.quantile(plan.elevation_m[is_smooth], 0.5, method="lower")
+    is_rising = (highest_m - lowest_m > _MAX_PARTIAL_STEP_M) & (
+        highest_m - median_m > _MAX_WHEEL_STEP_M
+    )
+    is_smooth &= ~(is_rising & ndimage.maximum_filter(plan.spaces == Space.UNKNOWN, 3))
     ranges_m = ndimage.maximum_filter(np.where(is_gentle, plan.elevation_m, -np.inf), 5)
     ranges_m -= ndimage.minimum_filter(np.where(is_gentle, plan.elevation_m, np.inf), 5)
     is_flat = np.maximum(highest_m - median_m, median_m - lowest_m) <= _MAX_PARTIAL_STEP_M
@@ -58,6 +69,21 @@ def _mark_level_ground(plan: FloorPlan) -> NDArray[np.bool_]:
     offsets_m = np.abs(plan.elevation_m - median_m)
     is_floor = is_smooth & (offsets_m <= _MAX_WHEEL_STEP_M)
     return np.asarray(ndimage.binary_propagation(is_floor, mask=is_smooth))
+
+
+def _mark_upstands(rises_m: NDArray[np.float32]) -> NDArray[np.bool_]:
+    """Mark the low, thin obstacles between probe lines, but not the model's stray patches.
+
+    The mapped side of a low beam has gaps, so a group continues across one pixel.
+    """
+    is_upright = rises_m > _MAX_WHEEL_STEP_M
+    labels = ndimage.label(ndimage.maximum_filter(is_upright, 2), _NEIGHBORS)[0]
+    counts = np.bincount(labels.ravel(), is_upright.ravel())
+    is_upstand = is_upright & (counts[labels] >= _MIN_UPSTAND_PIXELS)
+    parts, part_count = ndimage.label(is_upstand, _NEIGHBORS)
+    first_parts = ndimage.minimum_filter(np.where(is_upstand, parts, part_count), 3)
+    is_between_parts = first_parts < ndimage.maximum_filter(parts, 3)
+    return np.asarray(is_upstand | is_between_parts)
 
 
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:
