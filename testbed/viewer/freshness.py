@@ -2,6 +2,7 @@
 
 from testbed.viewer.clients import create_client
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.viewer.annotations import AnnotationStore, PriorityRegion
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.trust import Freshness
 
@@ -18,6 +19,12 @@ def send_request(swarm, path):
 
 def read_status(swarm):
     return send_request(swarm, "status?accepts_rollback=true").json()
+
+
+def mark_tiles(swarm, floor, tiles):
+    store = AnnotationStore(swarm.mission.directory.get_node_directory("tablet"))
+    store.write_priority_region(PriorityRegion(floor, (0, 0), (99, 99), list(tiles), swarm.now))
+    swarm.get_node(TABLET_ID).set_priority_tiles(tiles)
 
 
 def list_trusted_tiles(swarm):

@@ -11,6 +11,7 @@ from testbed.localization.flights import FULL_SENSOR
 from testbed.viewer.clients import create_client
 from testbed.viewer.freshness import (
     list_trusted_tiles,
+    mark_tiles,
     read_status,
     restart_out_of_range,
     send_request,
@@ -137,11 +138,12 @@ def test_scout_without_frames_observes_nothing(start_swarm):
     for scout in map(swarm.get_node, swarm.scout_ids):
         scout.handle_sensor_frame = lambda now, frame: None
     swarm.run_for(12)
-    swarm.get_node(TABLET_ID).set_priority_tiles(range(swarm.plan.grid.tile_count))
+    mark_tiles(swarm, 0, range(swarm.plan.grid.tile_count))
     swarm.run_for(20)
     status = read_status(swarm)
     assert all(drone["is_impaired"] != drone["is_replica"] for drone in status["drones"])
     assert 0 < max(filter(None, status["tile_observed_s"])) <= 21
+    assert status["priority_visit_s"] is None
 
 
 def test_replicas_with_full_disks_cannot_save(start_swarm):

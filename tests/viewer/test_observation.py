@@ -4,12 +4,11 @@ import numpy as np
 import pytest
 
 from testbed.localization.flights import FULL_SENSOR
-from testbed.viewer.freshness import format_dropout, list_trusted_tiles, read_status
+from testbed.viewer.freshness import format_dropout, list_trusted_tiles, mark_tiles, read_status
 from tilemesh.nodes.tile_blocks import BLOCK_COUNT, NO_SURFACE, UNKNOWN_TIME, TileBlocks
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import ReadRequest
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.viewer.annotations import AnnotationStore, PriorityRegion
 
 GRID = TileGrid((0, 0, 0), (1, 1, 2))
 NO_TIMES = np.zeros(BLOCK_COUNT, np.uint32)
@@ -19,12 +18,6 @@ def create_cells(*layers):
     cells = np.full(TILE_CELLS, CELL_FREE, np.uint8)
     cells[..., list(layers)] = CELL_OCCUPIED
     return cells
-
-
-def mark_tiles(swarm, floor, tiles):
-    store = AnnotationStore(swarm.mission.directory.get_node_directory("tablet"))
-    store.write_priority_region(PriorityRegion(floor, (0, 0), (99, 99), list(tiles), swarm.now))
-    swarm.get_node(TABLET_ID).set_priority_tiles(tiles)
 
 
 @pytest.mark.parametrize(("block_count", "expected"), [(1, 10), (13, 10), (14, 50), (16, 50)])
@@ -95,7 +88,7 @@ def test_unseen_collapse_is_later_than_every_observation(start_swarm):
     swarm.run_for(10)
     status = read_status(swarm)
     assert all(0 < observed_s <= 40 for observed_s in status["tile_observed_s"])
-    assert status["priority_seen_tiles"] == []
+    assert (status["priority_seen_tiles"], status["priority_visit_s"]) == ([], None)
 
 
 def test_tile_is_not_observed_while_its_evidence_is_unsaved(start_swarm):

@@ -7,9 +7,18 @@ from playwright.sync_api import expect
 
 from testbed.viewer.status_overrides import override_status
 from tilemesh.nodes.tablet.store import ShardStall
+from tilemesh.protocol.versions import replace_epoch
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.tablet_map import TabletMap
+
+
+def test_version_after_a_recovery_is_shown_with_its_epoch(open_page, live_url):
+    tablet = open_page(live_url)
+    tile = {**tablet.fetch_json("tiles/0"), "version": replace_epoch(26, 4)}
+    tablet.page.route("**/api/tiles/0*", lambda route: route.fulfill(json=tile))
+    tablet.tap_position((2, 2))
+    expect(tablet.page.locator("#tool-panel")).to_contain_text("Version4.26")
 
 
 def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_page, live_url):
@@ -23,7 +32,7 @@ def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_p
         cut_off_since_s=50,
         drones=[{**drone, "is_impaired": drone["is_replica"]} for drone in status["drones"]],
         priority_region={"floor": 0, "minimum": [1, 1], "maximum": [3, 3], "tiles": [0], "t": 10},
-        priority_visit_s=5,
+        priority_visit_s=None,
         tile_observed_s=[0] * len(status["tile_observed_s"]),
     )
     expect(notices).to_contain_text("No updates: floor 1.")

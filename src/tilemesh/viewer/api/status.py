@@ -156,7 +156,7 @@ class Status(ApiModel):
     is_priority_region_saved: bool
     """A quorum of drones has confirmed the region, or its removal."""
     priority_visit_s: float | None
-    """Since when all mapped tiles of the region have been seen; compare it with its `t`."""
+    """Since when all mapped tiles of the region have been seen, once that follows its mark."""
     priority_seen_tiles: list[int]
     """The region's tiles that have been seen since it was marked."""
 
@@ -210,6 +210,7 @@ def get_status(
     region = tablet_map.annotations.read_priority_region()
     marker_list = tablet_map.annotations.read_marker_list()
     region_times = times.list_floor_times(region.floor, region.tiles) if region else {}
+    seen_times = {n: t for n, t in region_times.items() if region and t and t >= region.t}
     return Status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
@@ -251,8 +252,10 @@ def get_status(
         ),
         priority_region=region,
         is_priority_region_saved=tablet_map.annotations.is_priority_region_saved(),
-        priority_visit_s=min(region_times.values(), default=None),
-        priority_seen_tiles=[n for n, t in region_times.items() if region and t and t >= region.t],
+        priority_visit_s=min(seen_times.values(), default=None)
+        if seen_times == region_times
+        else None,
+        priority_seen_tiles=list(seen_times),
     )
 
 

@@ -37,7 +37,7 @@ async function writeRegion(region) {
 function describeVisit(region) {
   const { drones, priority_visit_s: visitS } = state.status;
   const markTime = formatClock(region.t);
-  if (visitS >= region.t) return ["", `Every mapped tile has been seen since ${markTime}.`];
+  if (visitS !== null) return ["", `Every mapped tile has been seen since ${markTime}.`];
   if (!state.status.is_roster_complete) {
     return ["warning", `The scouts are unknown since ${describeListeningStart()}.`];
   }
