@@ -124,6 +124,27 @@ def test_five_replicas_outlast_a_crash_and_two_destructions_within_18_s(seed):
     assert get_members(cluster) == (1, 2, 4)
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("replica_count", "restart_count"), [(3, 1), (3, 2), (5, 2), (5, 4)])
+def test_restarts_long_after_the_loss_of_a_holder_without_a_spare_cost_only_time(
+    replica_count, restart_count, seed
+):
+    cluster = Cluster(seed, replica_count)
+    add_marker(cluster, "earlier")
+    cluster.run_for(20)
+    del cluster.holders[2]
+    cluster.run_for(90)
+    for node_id in list(cluster.holders)[:restart_count]:
+        cluster.start_holder(node_id, cluster.databases[node_id])
+    cluster.restart_tablet(0)
+    add_marker(cluster, "later")
+    cluster.run_for(60)
+    assert list_markers(cluster) == [("earlier", True), ("later", True)]
+    cluster.start_holder(2, cluster.create_database())
+    cluster.run_for(90)
+    assert len(get_members(cluster)) == replica_count
+
+
 def test_reply_from_before_a_holders_installation_completes_no_read():
     cluster = Cluster(1, loss=0)
     cluster.run_for(20)

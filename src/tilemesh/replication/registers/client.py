@@ -35,6 +35,9 @@ _MEMBER_DISCOUNT: Final = 2.0
 """In hops. A replica replaces a working holder only if it is nearer by more than this."""
 _FAILURE_MEMORY_S: Final = 60.0
 """How long a failed replica is asked, and not selected unless it answers."""
+_LOSS_TIMEOUT_S: Final = 30.0
+"""After this long, a failed member without a spare leaves, whatever count remains. Otherwise no
+later restart of the others could be followed by an answer of all members."""
 _MAX_EPOCH: Final = 2**32 - 1
 
 
@@ -76,6 +79,8 @@ class RegisterClient:
         """The preferred members. Each is brought up to date before it is proposed."""
         self._failed_ids: set[int] = set()
         self._selection_at = now
+        self._intact_at = now
+        """When no member had failed, or this tablet could not tell."""
         self._probe_at = math.inf
         """Before a proposal or an installation, each session sends a request after this time."""
 
@@ -218,7 +223,13 @@ class RegisterClient:
         options = [select_holders(self._plan, survivors)] if self._failed_ids else []
         if ready_sessions.keys() >= set(self._selected_ids):
             options.insert(0, self._selected_ids)
-        members = next((m for m in options if is_useful_size(m, target.members)), target.members)
+        if not can_propose or self._failed_ids.isdisjoint(target.members):
+            self._intact_at = now
+        has_loss = now - self._intact_at > _LOSS_TIMEOUT_S
+        members = next(
+            (m for m in options if is_useful_size(m, target.members, has_loss=has_loss)),
+            target.members,
+        )
         if not can_propose or members == target.members:
             self._probe_at = math.inf
             return

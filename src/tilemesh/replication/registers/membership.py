@@ -59,7 +59,14 @@ def select_holders(plan: MissionPlan, candidates: Iterable[Candidate]) -> tuple[
     return tuple(sorted(local_ids + remote_ids))
 
 
-def is_useful_size(members: tuple[int, ...], current_members: tuple[int, ...]) -> bool:
-    """An even count tolerates no more failures than the odd one below it."""
+def is_useful_size(
+    members: tuple[int, ...], current_members: tuple[int, ...], *, has_loss: bool
+) -> bool:
+    """An even count tolerates no more failures than the odd one below it.
+
+    With `has_loss`, one of `current_members` is gone for good, and any two holders are better.
+    """
     count = len(members)
+    if has_loss:
+        return count >= 2
     return count == len(current_members) or (count >= _MIN_HOLDER_COUNT and count % 2 == 1)
