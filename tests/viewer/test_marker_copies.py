@@ -2,6 +2,7 @@
 
 import random
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import pytest
@@ -176,11 +177,15 @@ def test_number_and_revision_that_only_a_lost_disk_had_are_not_reused(swarm, tmp
     assert lost.number < later.number < 100
 
 
-def test_copies_move_on_while_their_replicas_are_lost_one_by_one(tmp_path):
-    with closing(MarkerSwarm(tmp_path / "run", "swarm.drones=9", "swarm.replicas=8")) as swarm:
+@pytest.mark.parametrize(("replica_count", "lost_count"), [(5, 3), (8, 4)])
+def test_copies_move_on_while_their_replicas_are_lost_one_by_one(
+    tmp_path, replica_count, lost_count
+):
+    settings = f"swarm.drones={replica_count + 1}", f"swarm.replicas={replica_count}"
+    with closing(MarkerSwarm(tmp_path / "run", *settings)) as swarm:
         swarm.add_marker("trapped")
         swarm.exchange_for(40)
-        for node_id in swarm.operator_state.client.configurations[-1].members[:4]:
+        for node_id in swarm.operator_state.client.configurations[-1].members[:lost_count]:
             swarm.simulator.kill_node(node_id)
             swarm.exchange_for(45)
         swarm.replace_tablet_disk()
@@ -203,6 +208,31 @@ def test_requests_from_before_a_wipe_change_no_other_marker_and_add_none(swarm):
     assert swarm.store.read_entry(retry.id).marker.id == note.id
     with pytest.raises(DeletedMarkerError):
         swarm.add_marker("mistake", "b")
+
+
+def test_write_that_the_file_loses_before_its_quorum_is_not_answered_as_saved(swarm):
+    """The swarm stands still during the requests, so no drone gets any of them."""
+
+    def list_write_ids():
+        return {i for i in swarm.store.read_writes() if i[0] != Namespace.NUMBER_BLOCK}
+
+    swarm.exchange_for(15)
+    path = f"markers/{swarm.add_marker('trapped').id}"
+    swarm.wait_for_copies()
+    requests = [
+        ("PUT", path, {"text": "moved"}),
+        ("DELETE", path, None),
+        ("PUT", "priority-region", {"floor": 0, "corners": [[1, 1], [3, 3]]}),
+        ("DELETE", "priority-region", None),
+    ]
+    with serve_tablet(swarm) as client, ThreadPoolExecutor(1) as pool:
+        saved_ids = list_write_ids()
+        for method, path, body in requests:
+            answer = pool.submit(client.request, method, f"/api/{path}?timeout_s=1", json=body)
+            wait_until(lambda: list_write_ids() - saved_ids)
+            swarm.path.unlink()
+            assert answer.result().status_code == 202
+            wait_until(lambda: list_write_ids() == saved_ids)
 
 
 def test_live_server_says_saved_only_once_a_quorum_has_the_write(swarm):

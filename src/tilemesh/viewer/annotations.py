@@ -129,14 +129,27 @@ class AnnotationStore:
         author: str = "",
         resolves_conflicts: bool = False,
         **changes: Any,
-    ) -> bool:
-        """Replace the `MarkerContent` fields in `changes`, and return whether the marker exists."""
+    ) -> list[Write]:
+        """Replace the `MarkerContent` fields in `changes`. Return [] if there is no such marker."""
         return self._replace_marker(marker_id, revision, resolves_conflicts, author, changes)
 
     def delete_marker(
         self, marker_id: int, revision: int | None = None, *, resolves_conflicts: bool = False
-    ) -> None:
-        self._replace_marker(marker_id, revision, resolves_conflicts, "", None)
+    ) -> list[Write]:
+        """Return the writes that delete it, also if they are earlier ones."""
+        return self._replace_marker(marker_id, revision, resolves_conflicts, "", None)
+
+    def are_saved(self, writes: Iterable[Write]) -> bool:
+        """A write that the file has lost is not saved, even if all that the file has is."""
+        content = self._file.read_content()
+        saved_ids = self._get_saved_ids(content)
+        return all(
+            any(
+                write_id in saved_ids and (other == write or other.supersedes(write))
+                for write_id, other in content.registers.get_siblings(write.key).items()
+            )
+            for write in writes
+        )
 
     def read_writes(self) -> dict[bytes, Write]:
         return self._file.read_content().registers.writes
@@ -166,11 +179,11 @@ class AnnotationStore:
         content = self._file.read_content()
         return content.registers.get_siblings(REGION_KEY).keys() <= self._get_saved_ids(content)
 
-    def write_priority_region(self, region: PriorityRegion | None, cleared_at: float = 0) -> None:
+    def write_priority_region(self, region: PriorityRegion | None, cleared_at: float = 0) -> Write:
         """`cleared_at` is the mission time, if `region` is None."""
         t, fields = (region.t, dataclasses.asdict(region)) if region else (cleared_at, None)
         with self._file.edit_content() as content:
-            self._writer.write_value(content.registers, REGION_KEY, encode_region(t, fields))
+            return self._writer.write_value(content.registers, REGION_KEY, encode_region(t, fields))
 
     def read_recovery_ids(self) -> list[int]:
         return self._file.read_content().settings.recovery_ids
@@ -240,12 +253,13 @@ class AnnotationStore:
         resolves_conflicts: bool,
         author: str,
         changes: dict[str, Any] | None,
-    ) -> bool:
+    ) -> list[Write]:
         """Delete it if `changes` is None. Raises RevisionConflictError for an unseen version."""
         with self._file.edit_content() as content:
             entry = self._find_entry(content, marker_id)
             if not (entry and entry.marker and entry.value.content):
-                return False
+                siblings = content.registers.get_siblings(entry.key) if entry else {}
+                return list(siblings.values()) if changes is None else []
             self._check_revision(entry.marker, revision, resolves_conflicts)
             self._replaced_markers.append(entry.marker)
             value = msgspec.structs.replace(
@@ -257,10 +271,8 @@ class AnnotationStore:
             # Another disk may have given the next revisions to other content.
             is_first_boot = self._boot_id is None or self._get_number_pool(content).has_first_block
             skip = 1 if is_first_boot else self._generator.randint(*_REVISION_SKIP_RANGE)
-            self._writer.write_value(
-                content.registers, entry.key, markers.encode_value(value), skip
-            )
-        return True
+            data = markers.encode_value(value)
+            return [self._writer.write_value(content.registers, entry.key, data, skip)]
 
     def _check_revision(
         self, marker: Marker, revision: int | None, resolves_conflicts: bool

@@ -147,11 +147,6 @@ ConfirmationDependency = Annotated[_Confirmation, Depends()]
 _CheckedMarkerId = Annotated[int, Depends(_check_marker_id)]
 
 
-def _is_marker_saved(tablet_map: TabletMap, marker_id: int) -> bool:
-    entry = tablet_map.annotations.read_entry(marker_id)
-    return entry is None or entry.is_saved
-
-
 def _get_author(tablet_map: TabletMap, content: MarkerContent) -> str:
     return content.author.strip() or tablet_map.annotations.directory.resolve().name
 
@@ -213,9 +208,10 @@ async def update_marker(
             raise ValueError(f"a move to floor {update.floor} requires a position")
     fields = update.model_dump(exclude_none=True, exclude_unset=bool(update.position))
     fields["author"] = _get_author(tablet_map, update)
-    if not await run_in_threadpool(tablet_map.annotations.update_marker, marker_id, **fields):
+    writes = await run_in_threadpool(tablet_map.annotations.update_marker, marker_id, **fields)
+    if not writes:
         raise HTTPException(404, f"marker {marker_id} does not exist")
-    await confirmation.wait_for_quorum(lambda: _is_marker_saved(tablet_map, marker_id))
+    await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved(writes))
 
 
 @router.delete("/markers/{marker_id}", status_code=204, responses=_CONFLICT_RESPONSES)
@@ -227,13 +223,13 @@ async def delete_marker(
     resolves_conflicts: bool = False,
 ) -> None:
     """Delete a marker if it exists. With `revision`, only if it has not changed since."""
-    await run_in_threadpool(
+    writes = await run_in_threadpool(
         tablet_map.annotations.delete_marker,
         marker_id,
         revision,
         resolves_conflicts=resolves_conflicts,
     )
-    await confirmation.wait_for_quorum(lambda: _is_marker_saved(tablet_map, marker_id))
+    await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved(writes))
 
 
 @router.get("/priority-region", dependencies=[Depends(_check_completeness)])
@@ -262,8 +258,8 @@ async def set_priority_region(
     if not tiles:
         raise ValueError(f"the region from {minimum} to {maximum} is outside the map")
     stored = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
-    await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
-    await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)
+    write = await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
+    await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
     return stored
 
 
@@ -288,8 +284,8 @@ async def request_verification(
     (x0, y0, _), (x1, y1, _) = origins.min(0).tolist(), (origins.max(0) + grid.tile_size_m).tolist()
     floor = find_floor_index(tablet_map.layout, grid.get_tile_center(tiles[0])[2])
     stored = PriorityRegion(floor, (x0, y0), (x1, y1), tiles, snapshot.t, verifies_floor=True)
-    await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
-    await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)
+    write = await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
+    await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
     return stored
 
 
@@ -300,5 +296,5 @@ async def clear_priority_region(
     confirmation: ConfirmationDependency,
 ) -> None:
     """Return to the feed's normal order."""
-    await run_in_threadpool(tablet_map.annotations.write_priority_region, None, snapshot.t)
-    await confirmation.wait_for_quorum(tablet_map.annotations.is_priority_region_saved)
+    write = await run_in_threadpool(tablet_map.annotations.write_priority_region, None, snapshot.t)
+    await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
