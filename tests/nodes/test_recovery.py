@@ -15,6 +15,7 @@ from testbed.nodes.recoveries import (
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.protocol.messages import Outcome, RestoredDelta, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.wire import RestoreRequest
 
 
@@ -104,3 +105,18 @@ def test_lone_survivor_that_restarts_resumes_without_the_operator(start_swarm):
     swarm, survivor = restart_lone_survivor(start_swarm)
     swarm.run_for(60)
     assert swarm.get_node(survivor).get_status()["shards"][0]["connected"]
+
+
+def test_shard_without_flash_is_listed_as_stalled_until_it_saves_again(start_swarm, monkeypatch):
+    full_shards = {0}
+    is_out_of_flash = property(lambda self: self._log.group in full_shards)
+    monkeypatch.setattr(WriteServer, "is_out_of_flash", is_out_of_flash)
+    swarm = start_swarm(*SWARM)
+    swarm.run_for(25)
+    assert not read_stalls(swarm)
+    swarm.run_for(35)
+    stalls = [(stall.shard, stall.cause, stall.recovery_id) for stall in read_stalls(swarm)]
+    assert stalls == [(0, "failing_disks", None)]
+    full_shards.clear()
+    swarm.run_for(15)
+    assert not read_stalls(swarm)

@@ -134,6 +134,8 @@ class FeedStatus(Message, frozen=True, tag=19):
     """Of the priority tiles that the leader knows; see `compute_priority_checksum`."""
     is_withholding: bool = False
     """The shard commits, but acknowledges nothing until its copies are spread over floors."""
+    is_out_of_flash: bool = False
+    """The shard serves its map, but takes no delta."""
 
 
 class StoredVersion(msgspec.Struct, frozen=True, array_like=True):

@@ -77,6 +77,8 @@ class ShardInfo(NamedTuple):
     is_withholding: bool = False
     """This replica leads and commits, but does not acknowledge; see `admission.spread`."""
     term: int = 0
+    is_out_of_flash: bool = False
+    """This replica leads and serves reads, but takes no delta."""
 
 
 class ReplicationService:
@@ -254,6 +256,7 @@ class ReplicationService:
             shard.log.client_index,
             shard.is_withholding,
             shard.log.term,
+            shard.is_out_of_flash,
         )
 
     def create_redirect(self, shard_id: int) -> Redirect:

@@ -323,4 +323,5 @@ class Feed:
             mask.to_bytes((mask.bit_length() + 7) // 8, "little"),
             compute_priority_checksum(queue.list_priority_tiles()),
             info.is_withholding,
+            info.is_out_of_flash,
         )

@@ -293,6 +293,7 @@ class Tablet(MeshNode):
         shards = [feeds.get(shard) for shard in range(len(self._context.placement.members))]
         stalls = (
             self._stalls.poll_shard(now, shard, feed.contact_at, feed.leader_due_at)
+            or self._stalls.check_flash(now, shard, feed.status)
             for shard, feed in feeds.items()
         )
         outdated_tiles = {tile for feed in feeds.values() for tile in feed.outdated_tiles}

@@ -6,6 +6,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, field
 from typing import Final
 
+from tilemesh.nodes.feed_messages import FeedStatus
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.store import ShardStall
@@ -47,6 +48,8 @@ class StallMonitor:
         self._unproven_s: dict[int, float] = {}
         """By shard, when a restarted member last reported. It does so unasked once it is alone."""
         self._seen_indices: dict[int, int] = {}
+        self._out_of_flash_at: dict[int, float] = {}
+        """By shard, since when it has reported that without a break."""
         self.approved_ids: Collection[int] = ()
         """The `ShardStall.recovery_id` of each recovery that the operator has approved."""
 
@@ -63,6 +66,15 @@ class StallMonitor:
             self._unproven_s[report.shard] = now
         if report.shard in self._rounds:
             self._rounds[report.shard].reports[source] = now, report
+
+    def check_flash(self, now: float, shard: int, status: FeedStatus | None) -> ShardStall | None:
+        """A shard without flash keeps its leader and its reports, but saves nothing."""
+        if not (status and status.is_out_of_flash):
+            self._out_of_flash_at.pop(shard, None)
+            return None
+        since_s = self._out_of_flash_at.setdefault(shard, now)
+        is_stalled = now - since_s >= _SILENCE_S
+        return ShardStall(shard, since_s, cause="failing_disks") if is_stalled else None
 
     def poll_shard(
         self, now: float, shard: int, contact_s: float | None, awake_s: float
