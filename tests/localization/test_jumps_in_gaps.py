@@ -18,7 +18,7 @@ def world():
 def list_outcomes(world, jump_m, gap_count, *, tracks_position=False, repeats_frame=False):
     """Fly 16 gaps of `gap_count` frames, in each of which the odometry jumps by `jump_m`.
 
-    A "wrong" pose is verified, so the scout would write from it.
+    A "wrong" pose is verified in any frame after the gap, so the scout would write from it.
     """
     outcomes = []
     for node_id in range(4, 8):
@@ -26,6 +26,7 @@ def list_outcomes(world, jump_m, gap_count, *, tracks_position=False, repeats_fr
         frames = [world.render_frame(node_id, index) for index in range(len(times_s))]
         for end_index in range(35, 81, 15):
             localizer = Localizer(world.grid, world.building.floor_levels_m, speed_m_s=1)
+            was_wrong = False
             for index in range(end_index - 30, end_index + 20):
                 position = frames[index].position + np.multiply(jump_m, index >= end_index - 2)
                 if not end_index - gap_count <= index < end_index:
@@ -35,11 +36,14 @@ def list_outcomes(world, jump_m, gap_count, *, tracks_position=False, repeats_fr
                         localizer.track_position(times_s[index], tuple(position))
                     continue
                 corrected = localizer.correct_frame(times_s[index], frame, tuple(frame.position))
-            is_right = math.dist(corrected.position, frames[index].position) < 0.6
-            if localizer.is_lost or not (is_right or localizer.is_verified):
-                outcomes.append(localizer.pose_state.name.lower())
+                is_right = math.dist(corrected.position, frames[index].position) < 0.6
+                was_wrong |= index >= end_index and localizer.is_verified and not is_right
+            if was_wrong:
+                outcomes.append("wrong")
+            elif is_right and not localizer.is_lost:
+                outcomes.append("right")
             else:
-                outcomes.append("right" if is_right else "wrong")
+                outcomes.append(localizer.pose_state.name.lower())
     return outcomes
 
 

@@ -159,6 +159,7 @@ def test_planned_scouts_with_a_small_sensor_start_the_map_where_two_see_one_wall
         samples = swarm.get_node(scout).get_status()["samples"]
         assert samples["shed"] == 0
         assert (samples["applied"] > 0) == is_verified(swarm, scout)
+    assert swarm.read_history("ack")
 
 
 @pytest.mark.parametrize("destroys_tablet", [False, True])

@@ -4,6 +4,7 @@ import pytest
 
 from testbed.replication.clients import Client, create_read, create_submit
 from testbed.replication.cluster import start_cluster
+from testbed.replication.recoveries import recover_shard
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.raft.leader import WITNESS_NOTICE_INTERVAL_S
@@ -42,6 +43,45 @@ def roll_back_two_members(replica_count, current_index, idle_s, outage_s):
 )
 def test_two_old_disks_wait_for_the_third(replica_count, current_index, idle_s, outage_s):
     assert roll_back_two_members(replica_count, current_index, idle_s, outage_s) == 2
+
+
+def test_two_old_disks_with_an_earlier_configuration_of_three_members_wait_for_the_third():
+    """The only witness has missed the later configuration, and the commits under it."""
+    cluster = start_cluster(has_tablet=True)
+    client, earlier = Client(cluster), cluster.get_configuration()
+    client.write_versions(1)
+    images = {n: cluster.replicas[n].disk.create_image() for n in (1, 2)}
+    cluster.isolate_replica(TABLET_ID)
+    cluster.crash_replica(3)
+    cluster.start_all().run_for(120)
+    assert cluster.get_configuration().version > earlier.version
+    assert client.write_delta(50, base_version=1).version == 2
+    cluster.crash_replica(3)
+    for node_id, image in images.items():
+        cluster.replace_disk(node_id, image)
+        cluster.start_replica(node_id)
+    cluster.cut_links.clear()
+    cluster.run_for(200)
+    assert cluster.find_leader() is None
+    cluster.start_all().run_for(30)
+    assert read_version(cluster) == 2
+
+
+def test_three_of_eight_voters_with_a_member_are_destroyed_while_all_others_restart():
+    cluster = start_cluster(9)
+    Client(cluster).write_versions(2)
+    destroyed = {1, *cluster.get_configuration().list_voter_ids()[-2:]}
+    for node_id in cluster.replicas:
+        (cluster.replace_disk if node_id in destroyed else cluster.crash_replica)(node_id)
+    for node_id in cluster.replicas.keys() - destroyed:
+        cluster.start_replica(node_id)
+    cluster.run_for(120)
+    assert cluster.find_leader() is None
+    recover_shard(cluster, destroyed)
+    cluster.run_until(cluster.is_healed, 120)
+    version = read_version(cluster)
+    assert remove_epoch(version) == 2
+    assert Client(cluster).write_delta(50, base_version=version).version == version + 1
 
 
 @pytest.mark.parametrize("seed", range(4))
