@@ -1,7 +1,12 @@
 """Hundreds of scouts wait at the entrance when the first replicas land."""
 
-from testbed.mesh.simulation import MeshTestbed
-from tilemesh.protocol.hardware import TrafficClass
+import math
+
+from msgspec.structs import replace
+
+from testbed.mesh.simulation import MeshTestbed, create_tower_plan
+from tilemesh.protocol.hardware import FlightPhase, FlightState, TrafficClass
+from tilemesh.protocol.mission import NavigationSpec
 
 SCOUT_IDS = range(4, 304)
 
@@ -45,3 +50,16 @@ def test_scouts_whose_links_always_await_confirmations_exclude_no_other_scout():
     )
     testbed.run_for(45)
     assert all(testbed.deliveries[scout] for scout in testbed.scout_ids)
+
+
+def test_scouts_at_the_end_of_a_long_launch_are_silent_until_they_fly():
+    plan = replace(create_tower_plan(1, 1), navigation=NavigationSpec(launch_interval_s=40))
+    testbed = MeshTestbed([(0.0, 0.0, 0.0), (9.0, 0.0, 0.0)], 2, plan=plan)
+    for scout in testbed.scout_ids:
+        testbed.hosts[scout].platform.get_flight_state = lambda: FlightState(
+            FlightPhase.WAITING if testbed.now < 20 else FlightPhase.FLYING, 0, math.inf, True
+        )
+    testbed.run_for(19)
+    assert [testbed.hosts[scout].sent_bytes > 0 for scout in testbed.scout_ids] == [True, False]
+    testbed.run_for(4)
+    assert [testbed.get_mesh(scout).get_gateway() for scout in testbed.scout_ids] == [1, 1]

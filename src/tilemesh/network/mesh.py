@@ -24,7 +24,7 @@ from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.network.routing.router import Router
 from tilemesh.network.scheduler import Scheduler
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Platform
+from tilemesh.protocol.hardware import FlightPhase, Platform
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Send, SendOutcome, SendReport, TrafficClass
 
@@ -33,6 +33,8 @@ _ROUTER_MAINTENANCE_INTERVAL_S: Final = 0.5
 _SCOUT_MAINTENANCE_INTERVAL_S: Final = 1.0
 _PAUSE_TIMEOUT_S: Final = 8.0
 """A node whose timer is this late was paused: its sessions end, so buffered frames are void."""
+_MAX_WAITING_LINK_S: Final = 60.0
+"""A scout that launches later than this opens no link before. Relays cannot serve such a crowd."""
 _MAX_INHERITED_AGE_S: Final = 5.0
 """A replacement keeps its predecessor's age, and so its position in the queue, up to this."""
 
@@ -99,6 +101,7 @@ class Mesh:
         self._waiting_packets: list[Packet] = []
         """Without a route, until the next maintenance."""
         self._maintenance_at = now
+        self._is_launch_late = plan.get_launch_time_s(node_id) > _MAX_WAITING_LINK_S
 
     def send(
         self,
@@ -487,6 +490,10 @@ class Mesh:
         if self._vector.update_routes(now) and self._advertiser.is_relay:
             self._advertiser.announce_change()
 
+    def _is_waiting_silently(self) -> bool:
+        platform = self._context.platform
+        return self._is_launch_late and platform.get_flight_state().phase is FlightPhase.WAITING
+
     def _run_maintenance(self, now: float) -> None:
         was_paused = now - self._maintenance_at > _PAUSE_TIMEOUT_S
         is_router = self._context.is_router(self._node_id)
@@ -506,7 +513,7 @@ class Mesh:
             for neighbour in self._advertiser.pop_overdue_neighbours(now):
                 self._context.counters["fetched_beacons"] += 1
                 self._send_notice(now, neighbour, PacketKind.BEACON, b"")
-        elif now >= self._advertiser.start_at:
+        elif now >= self._advertiser.start_at and not self._is_waiting_silently():
             self._attachment.run_maintenance(now)
         self._context.unrouted_packets += self._waiting_packets
         self._waiting_packets.clear()
