@@ -23,6 +23,7 @@ from scipy.spatial import distance
 
 from testbed.browser import TILEMESH
 from testbed.programs import run_program
+from testbed.world.houses import get_corners, load_declared_mesh
 from tilemesh.graphics.raycast import MeshRayCaster
 from tilemesh.model.verification.layer import Verdict
 from tilemesh.nodes.tablet.store import TabletStore
@@ -99,6 +100,14 @@ def test_assimp_reads_the_mesh_upright(run_directory, tablet_map, tmp_path, name
     assert int(re.search(r"Faces:\s+(\d+)", report)[1]) == face_count
     maximum = re.search(r"Maximum point\s+\((.*)\)", report)[1].split()
     assert float(maximum[up_axis]) == pytest.approx(6, abs=0.3)
+
+
+@pytest.mark.parametrize("name", ["map.ply", "map.glb"])
+def test_exported_mesh_is_read_back_without_keys(run_directory, tablet_map, tmp_path, name):
+    building = load_declared_mesh(export_map(run_directory, tmp_path / name)[0])
+    vertices = np.concatenate([item.vertices for item in list_surfaces(tablet_map)])
+    expected = [vertices.min(axis=0), vertices.max(axis=0)]
+    np.testing.assert_allclose(get_corners(building), expected, atol=0.01)
 
 
 def test_glb_carries_the_notes_and_a_matte_material(run_directory, tmp_path):

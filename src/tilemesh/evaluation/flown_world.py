@@ -74,7 +74,10 @@ def restore_mesh_keys(scenario: Scenario, building_digest: str | None) -> Scenar
     for reading in _list_mesh_readings(section, file):
         if convert_to_world(reading, file).compute_digest() == building_digest:
             return replace(scenario, building=reading)
-    raise ScenarioError(f"{section.path} has changed since the mission was planned")
+    raise ScenarioError(
+        f"{section.path} has changed since the mission was planned, or an earlier release "
+        "misread its colours"
+    )
 
 
 def _list_mesh_readings(section: BuildingSection, file: MeshFile) -> list[BuildingSection]:

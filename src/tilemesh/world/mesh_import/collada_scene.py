@@ -4,7 +4,6 @@ pycollada parses the file. It rounds numbers to single precision and skips what 
 positions and translations are read again, and every node is compared with its XML.
 """
 
-import contextlib
 import io
 import re
 from collections.abc import Callable
@@ -14,7 +13,6 @@ from typing import Any, Final
 import collada
 import numpy as np
 import trimesh
-from PIL import Image
 from scipy.spatial.transform import Rotation
 from trimesh.visual import TextureVisuals
 from trimesh.visual.material import PBRMaterial
@@ -22,6 +20,7 @@ from trimesh.visual.material import PBRMaterial
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.mesh_import.assets import AssetResolver
+from tilemesh.world.mesh_import.colors import convert_to_bytes
 from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 from tilemesh.world.mesh_import.text import replace_decimal_commas
 
@@ -141,7 +140,8 @@ class ColladaScene:
             uv = next((values[indices.ravel()] for values, indices in uvs), None)
             mesh.visual = TextureVisuals(uv, material)  # type: ignore[no-untyped-call]
         for offset, *_, colors in primitive.sources.get("COLOR", ())[:1]:
-            mesh.vertex_attributes["color"] = colors.data[primitive.index[:, :, offset].ravel()]
+            indices = primitive.index[:, :, offset].ravel()
+            mesh.vertex_attributes["color"] = convert_to_bytes(colors.data[:, :3])[indices]
         return mesh
 
     def _create_material(self, material_id: str) -> PBRMaterial | None:
@@ -151,10 +151,8 @@ class ColladaScene:
         diffuse = self._document.materials[material_id].effect.diffuse
         if not isinstance(diffuse, collada.material.Map):
             return PBRMaterial(baseColorFactor=diffuse)  # type: ignore[no-untyped-call]
-        with contextlib.suppress(OSError):  # The resolver records a missing texture.
-            image = Image.open(io.BytesIO(self._resolver.get(diffuse.sampler.surface.image.path)))
-            return PBRMaterial(baseColorTexture=image)  # type: ignore[no-untyped-call]
-        return None
+        image = self._resolver.open_image(diffuse.sampler.surface.image.path)
+        return PBRMaterial(baseColorTexture=image) if image else None  # type: ignore[no-untyped-call]
 
 
 def _remove_empty_primitive(match: re.Match[bytes]) -> bytes:

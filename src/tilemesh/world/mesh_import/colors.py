@@ -6,10 +6,13 @@ the first that exists counts.
 """
 
 import math
+from contextlib import closing
 from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 from PIL.Image import Image
+from trimesh.visual import TextureVisuals
 from trimesh.visual.color import linear_to_srgb, srgb_to_linear, to_rgba
 from trimesh.visual.material import PBRMaterial
 
@@ -21,7 +24,11 @@ from tilemesh.world.textures.texture import Texture, WrapMode, create_image_set
 
 MAX_TEXEL_COUNT: Final = 2**26
 """Of all images together. Above it, all are reduced by the same factor."""
+MAX_IMAGE_PIXELS: Final = 16_384**2
+MISSING_UV: Final = -np.inf
+"""The texture coordinates of a face that has none, in a mesh whose other faces do."""
 
+_MAX_UNIT_COLOR: Final = 2.0
 _DEFAULT_COLOR: Final = (170, 170, 170)
 _MAX_REPEAT_COUNT: Final = 1e6
 _FACE_SAMPLE_WEIGHTS: Final = (
@@ -32,6 +39,23 @@ _FACE_SAMPLE_WEIGHTS: Final = (
     / 6
 )
 """Barycentric coordinates of the points that are averaged into a face's colour."""
+
+
+def find_color_limit(values: NDArray[Any]) -> int:
+    """Return the value of white. Writers use 1, 255 or 65,535 whatever the type's range is."""
+    maximum = np.nanmax(values, initial=0)
+    if values.dtype.kind == "f" and maximum <= _MAX_UNIT_COLOR:
+        return 1
+    return 255 if maximum <= _MAX_UNIT_COLOR * 255 else 65_535
+
+
+def convert_to_bytes(colors: NDArray[Any]) -> Pixels:
+    scaled = np.nan_to_num(colors * (255 / find_color_limit(colors)))
+    return np.asarray(scaled.clip(0, 255).round(), np.uint8)
+
+
+def apply_texture(mesh: Any, image: Image, uvs: FloatArray) -> None:
+    mesh.visual = TextureVisuals(uvs, PBRMaterial(baseColorTexture=image))  # type: ignore[no-untyped-call]
 
 
 class TextureBuilder:
@@ -46,10 +70,17 @@ class TextureBuilder:
     def add_faces(self, mesh: Any, faces: IndexArray) -> None:
         """Append `faces`, the triangulation of `mesh`."""
         image, material_color = _get_material(mesh.visual)
-        shape = len(faces), 3, 3
         sources = [_get_attribute_colors(mesh, faces), material_color]
+        colors, has_texture = self._combine_colors(sources, len(faces)), np.zeros(len(faces), bool)
         image_index, uvs = -1, np.zeros((len(faces), 3, 2), np.float32)
         if image is not None and mesh.visual.uv is not None:
+            has_texture = (mesh.visual.uv[faces, 0] != MISSING_UV).all(axis=1)
+        if has_texture.any():
+            if image.width * image.height > MAX_IMAGE_PIXELS:
+                raise ValueError(
+                    f"a texture has {image.width:,} x {image.height:,} pixels, and the limit is "
+                    f"{MAX_IMAGE_PIXELS:,} in all; scale it down"
+                )
             mapping = (
                 get_texture_mapping(mesh.visual.material) if self._is_gltf else TextureMapping()
             )
@@ -60,13 +91,15 @@ class TextureBuilder:
             # Whole periods are removed, since single precision is too coarse far from 0.
             is_periodic = np.not_equal(mapping.wrap_modes, WrapMode.CLAMP)
             uvs[:] = corner_uvs - is_periodic * 2 * np.floor(corner_uvs[:, :1] / 2)
-            sources.insert(0, 255)
+            colors[has_texture] = self._combine_colors([255, *sources], len(faces))[has_texture]
+        self._parts.append((np.where(has_texture, image_index, -1).astype(np.int32), uvs, colors))
+
+    def _combine_colors(self, sources: list[Any], face_count: int) -> Pixels:
         terms = [item for item in sources if item is not None]
         if self._is_gltf and terms:
             product = math.prod(np.divide(term, 255) for term in terms)
             terms = [np.rint(255 * linear_to_srgb(np.atleast_1d(product)))]
-        colors = np.full(shape, terms[0] if terms else _DEFAULT_COLOR, np.uint8)
-        self._parts.append((np.full(len(faces), image_index, np.int32), uvs, colors))
+        return np.full((face_count, 3, 3), terms[0] if terms else _DEFAULT_COLOR, np.uint8)
 
     def build_texture(self, is_kept: Any) -> tuple[Pixels, Texture | None]:
         """Return the kept faces' mean colours, and their texture unless each is uniform."""
@@ -78,12 +111,21 @@ class TextureBuilder:
         images = [image for _, image in self._images.values()]
         texel_count = sum(image.width * image.height for image in images)
         factor = math.ceil(math.sqrt(texel_count / MAX_TEXEL_COUNT))
-        pixels = [np.asarray(item.convert("RGB").reduce(factor).convert("RGBA")) for item in images]
+        distinct = {id(item): item for item in images}
+        pixels_by_id = {key: _reduce_image(item, factor) for key, item in distinct.items()}
+        pixels = [pixels_by_id[id(item)] for item in images]
         linear = srgb_to_linear(np.arange(256) / 255)
         products = np.rint(255 * linear_to_srgb(np.outer(linear, linear))).astype(np.uint8)
         image_set = create_image_set(pixels, [key[1:] for key in self._images])
         texture = Texture(image_set, face_images, uvs, colors, products)
         return _compute_face_colors(texture), texture
+
+
+def _reduce_image(image: Image, factor: int) -> Pixels:
+    """Closes `image`, so that only one is in memory at its full size."""
+    with closing(image):
+        rgb_image = image if image.mode == "RGB" else image.convert("RGB")
+        return np.asarray(rgb_image.reduce(factor).convert("RGBA"))
 
 
 def _compute_face_colors(texture: Texture) -> Pixels:

@@ -15,23 +15,24 @@ from numpy.typing import NDArray
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import MESH_SUFFIXES
-from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.arrays import FloatArray
 from tilemesh.world.coordinates import Axis
 from tilemesh.world.host_limits import check_mesh_memory
-from tilemesh.world.mesh_import.assets import AssetResolver
+from tilemesh.world.mesh_import.assets import AssetResolver, lift_image_limit
 from tilemesh.world.mesh_import.collada_scene import ColladaScene
 from tilemesh.world.mesh_import.colors import TextureBuilder
 from tilemesh.world.mesh_import.formats import GLTF_SUFFIXES, count_declared_faces, normalize_file
-from tilemesh.world.mesh_import.gltf import has_deformation, read_document
-from tilemesh.world.mesh_import.ply import normalize_ply
+from tilemesh.world.mesh_import.gltf import get_texture_mapping, has_deformation, read_document
+from tilemesh.world.mesh_import.ply import read_ply_meshes
 from tilemesh.world.mesh_import.polygons import retriangulate_concave_fans
 from tilemesh.world.textures.texture import Texture
 
 MAX_MESH_BYTES: Final = 512 * 2**20
 MAX_FACE_COUNT: Final = 5_000_000
 
-_POLYGON_SUFFIXES: Final = (".obj", ".ply")
 _TEXT_SUFFIXES: Final = (".dae", ".obj")
+_EXPORT_HEADER: Final = b"ply\nformat binary_little_endian 1.0\ncomment mission_time_s "
+"""Of the maps that every release exports, in metres with z up."""
 
 # trimesh logs a traceback for every missing texture; MeshFile.missing_assets reports them instead.
 logging.getLogger("trimesh").setLevel(logging.ERROR)
@@ -64,15 +65,11 @@ class _Scene(NamedTuple):
     has_ktx_textures: bool = False
     ignored_feature: str = ""
     """Names what would move vertices, and is not applied."""
-    corner_counts: IndexArray | None = None
-    """Of the polygons whose fans are the faces of a PLY file's only geometry."""
 
 
-def read_mesh_file(path: Path, is_for_colors: bool = False) -> MeshFile:
-    """Raises ScenarioError if the file is unreadable, has no triangles or exceeds a limit.
-
-    With `is_for_colors`, an unsupported feature that only moves vertices is no error.
-    """
+@lift_image_limit()
+def read_mesh_file(path: Path) -> MeshFile:
+    """Raises ScenarioError if the file is unreadable, has no triangles or exceeds a limit."""
     suffix = path.suffix.lower()
     data = _read_bytes(path, suffix)
     declared_count = count_declared_faces(data, suffix)
@@ -80,10 +77,10 @@ def read_mesh_file(path: Path, is_for_colors: bool = False) -> MeshFile:
     resolver = AssetResolver(path)
     try:
         scene = _load_scene(data, path, resolver)
-        if scene.ignored_feature and not is_for_colors:
+        if scene.ignored_feature:
             raise ValueError(f"{scene.ignored_feature} are not supported; export without them")
         meshes = [item for item in scene.instances if len(getattr(item[1], "faces", ()))]
-        triangles, textures = _flatten_instances(meshes, path, scene.corner_counts)
+        triangles, textures = _flatten_instances(meshes, path)
         has_area = compute_area_vectors(triangles).any(axis=1)
         colors, texture = textures.build_texture(has_area)
     except ScenarioError:
@@ -146,17 +143,23 @@ def _load_scene(data: bytes, path: Path, resolver: AssetResolver) -> _Scene:
         mesh = trimesh.Trimesh(decoded.points, faces, vertex_colors=decoded.colors, process=False)
         return _Scene([(np.eye(4), mesh)])
     if suffix == ".ply":
-        data, corner_counts = normalize_ply(data)
-    else:
-        data, corner_counts = normalize_file(data, suffix), None
+        meshes = _Scene([(np.eye(4), mesh) for mesh in read_ply_meshes(data, resolver)])
+        return (
+            meshes._replace(scale=1.0, up_axis="z") if data.startswith(_EXPORT_HEADER) else meshes
+        )
+    data = normalize_file(data, suffix)
     scene = trimesh.load_scene(io.BytesIO(data), suffix[1:], resolver, process=False)
     placements = [scene.graph[node] for node in scene.graph.nodes_geometry]
     instances = [(transform, scene.geometry[name]) for transform, name in placements]
     if suffix not in GLTF_SUFFIXES:
-        return _Scene(instances, corner_counts=corner_counts)
+        return _Scene(instances)
     for name, geometry in scene.geometry.items():
         if len(geometry.vertices) > 2 and not geometry.vertices.any():  # trimesh's placeholder.
             raise ValueError(f"the data of the mesh {name!r} is damaged")
+        material = getattr(getattr(geometry, "visual", None), "material", None)
+        image_name = material and get_texture_mapping(material).image_name
+        if image_name and getattr(material, "baseColorTexture", None) is None:
+            resolver.missing_names.add(image_name)
     gltf = read_document(data)
     return _Scene(
         instances,
@@ -200,7 +203,7 @@ def _check_face_count(path: Path, face_count: int) -> None:
 
 
 def _flatten_instances(
-    instances: list[tuple[FloatArray, Any]], path: Path, corner_counts: IndexArray | None
+    instances: list[tuple[FloatArray, Any]], path: Path
 ) -> tuple[FloatArray, TextureBuilder]:
     """Return the triangles and colours of all instances."""
     suffix = path.suffix.lower()
@@ -210,8 +213,8 @@ def _flatten_instances(
         vertices, faces = trimesh.transform_points(mesh.vertices, transform), np.asarray(mesh.faces)
         if not np.isfinite(vertices)[faces].all():
             raise ScenarioError(f"building.path: {path} has vertices that are NaN or infinite")
-        if suffix in _POLYGON_SUFFIXES:
-            faces = retriangulate_concave_fans(vertices, faces, corner_counts)
+        if suffix == ".obj":
+            faces = retriangulate_concave_fans(vertices, faces)
         if np.linalg.det(transform) < 0:
             faces = faces[:, ::-1]
         triangles.append(vertices[faces])

@@ -11,8 +11,10 @@ from typing import Final
 import numpy as np
 
 from tilemesh.world.arrays import FloatArray
+from tilemesh.world.mesh_import.colors import MISSING_UV, find_color_limit
 from tilemesh.world.mesh_import.gltf import normalize_glb, normalize_gltf
 from tilemesh.world.mesh_import.polygons import (
+    create_fans,
     find_concave_quadrilaterals,
     retriangulate_concave_fans,
 )
@@ -23,8 +25,7 @@ GLTF_SUFFIXES: Final = (".glb", ".gltf")
 _OBJ_QUADRILATERAL: Final = re.compile(rb"\nf((?: ++\d\S*+){4}) *+(?=\n|$)")
 _OBJ_POLYGON: Final = re.compile(rb"\nf((?: ++\d\S*+){5,}) *+(?=\n|$)")
 _OBJ_VERTEX_COLOR: Final = re.compile(rb"(\nv(?: ++\S++){3})((?: ++\S++){3})")
-_MAX_UNIT_COLOR: Final = 2.0
-"""An OBJ file with a higher vertex colour has the range 0 to 255."""
+_OBJ_CORNER_FORMATS: Final = (rb"\d+ ", rb"\d+//", rb"\d+/\d+ ", rb"\d+/\d+/")
 _STL_HEADER_BYTES: Final = 84
 _STL_FACE_BYTES: Final = 50
 
@@ -62,16 +63,30 @@ def _normalize_obj(data: bytes) -> bytes:
     if re.search(rb"\nf (?:[^\n]* )?0\b", data):
         raise ValueError("a face has the vertex index 0, and indices start at 1")
     data = _resolve_relative_indices(data) if re.search(rb"\nf [^\n-]*+-", data) else data
-    return _scale_vertex_colors(_split_concave_polygons(_rotate_concave_quadrilaterals(data)))
+    data = _split_concave_polygons(_rotate_concave_quadrilaterals(_unify_corner_formats(data)))
+    return _scale_vertex_colors(data)
+
+
+def _unify_corner_formats(data: bytes) -> bytes:
+    """Write all corners as `v/vt` if their formats differ. trimesh takes one for each material."""
+    if sum(bool(re.search(rb"\nf +" + item, data)) for item in _OBJ_CORNER_FORMATS) < 2:
+        return data
+    with_missing_uv = rb"\g<0>/%d" % (data.count(b"\nvt ") + 1)
+
+    def rewrite_faces(match: re.Match[bytes]) -> bytes:
+        without_normals = re.sub(rb"(?<= )(\d+(?:/\d+)?)\S*", rb"\1", match[0])
+        return re.sub(rb" \d++(?!/)", with_missing_uv, without_normals)
+
+    return re.sub(rb"(?:\nf .*)++", rewrite_faces, data) + b"\nvt %f %f" % ((MISSING_UV,) * 2)
 
 
 def _scale_vertex_colors(data: bytes) -> bytes:
     """trimesh clips colours to 1."""
     colors = b"".join(match[2] for match in _OBJ_VERTEX_COLOR.finditer(data))
-    if not colors or not np.fromstring(colors, sep=" ").max() > _MAX_UNIT_COLOR:
+    if not colors or (limit := find_color_limit(np.fromstring(colors, sep=" "))) == 1:
         return data
     return _OBJ_VERTEX_COLOR.sub(
-        lambda match: match[1] + b" %f %f %f" % tuple(float(x) / 255 for x in match[2].split()),
+        lambda match: match[1] + b" %f %f %f" % tuple(float(x) / limit for x in match[2].split()),
         data,
     )
 
@@ -91,11 +106,7 @@ def _split_concave_polygons(data: bytes) -> bytes:
         b"".join(faces).split(),
         np.array([len(face.split()) for face in faces]),
     )
-    owners = np.repeat(np.arange(len(faces)), corner_counts - 2)
-    offsets = np.arange(len(owners)) + 2 * owners
-    fans = np.column_stack(
-        [(corner_counts.cumsum() - corner_counts)[owners], offsets + 1, offsets + 2]
-    )
+    fans, owners = create_fans(corner_counts)
     triangles = retriangulate_concave_fans(_read_corner_positions(data, faces), fans, corner_counts)
     for index in np.unique(owners[(triangles != fans).any(axis=1)]):
         rows = triangles[slice(*np.searchsorted(owners, [index, index + 1]))]

@@ -8,6 +8,7 @@ import base64
 import json
 import math
 import struct
+from pathlib import PureWindowsPath
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -33,6 +34,7 @@ class TextureMapping(NamedTuple):
     scale: tuple[float, float] = 1, 1
     color_factor: tuple[float, ...] | None = None
     """The `baseColorFactor`, which trimesh rounds to 8 bits of linear light."""
+    image_name: str | None = None
 
     def transform_uvs(self, uvs: FloatArray) -> FloatArray:
         """Apply KHR_texture_transform. In `uvs` and the result v points up, and in glTF down.
@@ -135,8 +137,13 @@ def _normalize_material(material: dict[str, Any], document: dict[str, Any]) -> s
     glossiness = material.get("extensions", {}).get("KHR_materials_pbrSpecularGlossiness", {})
     info = glossiness.get("diffuseTexture")
     info = info or material.get("pbrMetallicRoughness", {}).get("baseColorTexture", {})
-    sampler_index = document["textures"][info["index"]].get("sampler") if info else None
-    sampler = {} if sampler_index is None else document["samplers"][sampler_index]
+    texture = document["textures"][info["index"]] if info else {}
+    sampler = document["samplers"][texture["sampler"]] if "sampler" in texture else {}
+    image_name = None
+    if "source" in texture:
+        uri = document["images"][texture["source"]].get("uri", "data:")
+        is_embedded = uri.startswith("data:")
+        image_name = f"image {texture['source']}" if is_embedded else PureWindowsPath(uri).name
     wrap_u, wrap_v = (
         _WRAP_MODES.get(sampler.get(f"wrap{axis}", 0), WrapMode.REPEAT) for axis in "ST"
     )
@@ -147,6 +154,7 @@ def _normalize_material(material: dict[str, Any], document: dict[str, Any]) -> s
         transform.get("rotation", 0),
         transform.get("scale", (1, 1)),
         None if glossiness else material.get("pbrMetallicRoughness", {}).get("baseColorFactor"),
+        image_name,
     )
     material["name"] = json.dumps(mapping)
     return f"TEXCOORD_{transform.get('texCoord', info.get('texCoord', 0))}"

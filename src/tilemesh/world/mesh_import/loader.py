@@ -95,7 +95,8 @@ def convert_to_world(section: BuildingSection, file: MeshFile) -> Building:
     """Return the building in world coordinates, with bounds that omit stray faces."""
     notes, warnings = list(file.notes), list(file.warnings)
     notes += [
-        f"{name} was not found, so any colours in it are missing" for name in file.missing_assets
+        f"{name} is absent or unreadable, so its colours are missing"
+        for name in file.missing_assets
     ]
     file_box = find_site_box(file.triangles)
     up_axis, scale = select_axis_and_scale(section, file, RoomSurvey(file.triangles, file_box))

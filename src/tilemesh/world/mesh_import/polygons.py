@@ -20,6 +20,14 @@ _MIN_REVERSED_AREA_SHARE: Final = 1e-4
 """Rounded coordinates of collinear corners give reversed triangles of less total area."""
 
 
+def create_fans(corner_counts: IndexArray) -> tuple[IndexArray, IndexArray]:
+    """Return triangles as indices of the concatenated corners, and the polygon of each."""
+    owners = np.repeat(np.arange(len(corner_counts)), np.maximum(corner_counts - 2, 0))
+    first = (corner_counts.cumsum() - corner_counts)[owners]
+    second = first + 1 + np.arange(len(owners)) - np.searchsorted(owners, owners)
+    return np.column_stack([first, second, second + 1]), owners
+
+
 def retriangulate_concave_fans(
     vertices: FloatArray, faces: IndexArray, corner_counts: IndexArray | None = None
 ) -> IndexArray:
