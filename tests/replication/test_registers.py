@@ -145,6 +145,47 @@ def test_restarts_long_after_the_loss_of_a_holder_without_a_spare_cost_only_time
     assert len(get_members(cluster)) == replica_count
 
 
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(("replica_count", "lost_count"), [(5, 3), (12, 3), (12, 5)])
+def test_operator_replaces_holders_that_have_lost_their_majority(replica_count, lost_count, seed):
+    cluster = Cluster(seed, replica_count)
+    add_marker(cluster, "earlier", index=1)
+    cluster.run_for(20)
+    for node_id in get_members(cluster)[:lost_count]:
+        del cluster.holders[node_id]
+    if lost_count < HOLDER_COUNT:
+        cluster.restart_tablet(0)
+    add_marker(cluster, "later")
+    cluster.run_for(120)
+    assert list_markers(cluster)[1] == ("later", False)
+    tablet_client = cluster.tablets[0].client
+    tablet_client.approved_ids = {tablet_client.recovery_id}
+    cluster.run_for(60)
+    assert [tablet.client.recovery_id for tablet in cluster.tablets] == [None, None]
+    for index in range(2):
+        cluster.restart_tablet(index)
+    cluster.run_for(40)
+    assert has_read(cluster)
+    assert list_markers(cluster) == [("earlier", True), ("later", True)]
+
+
+@pytest.mark.parametrize("isolated_ids", [{0}, {0, 1, 2}])
+def test_outage_needs_no_recovery_and_voids_its_offer(isolated_ids):
+    cluster = Cluster(1, replica_count=5)
+    cluster.run_for(20)
+    cluster.isolated_ids, tablet_client, offered_ids = isolated_ids, cluster.tablets[0].client, []
+    cluster.run_for(120)
+    assert (tablet_client.recovery_id is None) == (len(isolated_ids) == 1)
+    earlier_id, cluster.isolated_ids = tablet_client.recovery_id, set()
+    for _ in range(60):
+        cluster.run_for(1)
+        offered_ids.append(tablet_client.recovery_id)
+    assert set(offered_ids) <= {earlier_id, None}
+    tablet_client.approved_ids, cluster.isolated_ids = {earlier_id}, {0, 1, 2}
+    cluster.run_for(120)
+    assert tablet_client.recovery_id not in (None, earlier_id)
+
+
 def test_reply_from_before_a_holders_installation_completes_no_read():
     cluster = Cluster(1, loss=0)
     cluster.run_for(20)

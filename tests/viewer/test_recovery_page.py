@@ -50,6 +50,30 @@ def test_page_names_the_stalled_region_and_its_loss_before_it_recovers(open_page
         swarm.stop()
 
 
+def test_page_moves_markers_whose_holders_are_lost_in_two_taps(open_page, tmp_path):
+    swarm = SteppedSwarm(build_small_world(tmp_path, 2000, FAULTS), tmp_path / "run")
+    try:
+        swarm.advance_to(100)
+        tablet = open_page(swarm.endpoint.url)
+        banner = tablet.page.locator("#marker-stall-banner")
+        expect(banner).to_contain_text("Markers cannot be saved")
+        tablet.press_button("Move markers…")
+        expect(banner).to_contain_text("will be missing")
+        tablet.press_button("Accept and move")
+        expect(banner).to_contain_text("Moving")
+
+        def has_recovered():
+            swarm.advance_to(swarm.t + 1)
+            return tablet.fetch_json("status")["marker_recovery_id"] is None
+
+        wait_until(has_recovered)
+        swarm.advance_to(swarm.t + 60)
+        assert tablet.fetch_json("status")["marker_recovery_id"] is None
+        expect(banner).to_be_hidden()
+    finally:
+        swarm.stop()
+
+
 def test_lone_survivor_stays_stalled_and_the_dialog_reopens_unarmed(open_page, tmp_path):
     faults = FAULTS.replace("count = 3", "count = 4")
     swarm = SteppedSwarm(build_small_world(tmp_path, 2000, faults), tmp_path / "run")

@@ -118,8 +118,9 @@ class Tablet(MeshNode):
         self._requested_priority_tiles = frozenset(tiles)
 
     def approve_recoveries(self, recovery_ids: Sequence[int]) -> None:
-        """Recover the stalled shards that have one of `recovery_ids`. Callable from any thread."""
-        self._stalls.approved_ids = frozenset(recovery_ids)
+        """Recover the shards or holders with one of `recovery_ids`. Callable from any thread."""
+        approved_ids = frozenset(recovery_ids)
+        self._stalls.approved_ids = self.operator_state.client.approved_ids = approved_ids
 
     def get_storage_failure(self) -> str | None:
         """Return why the tablet cannot store views at present. Callable from any thread."""
@@ -313,6 +314,7 @@ class Tablet(MeshNode):
                 ),
                 marker_deadline_s=math.inf if self.operator_state.is_fetching else 0.0,
                 markers_read_at=self.operator_state.stored_read_at,
+                marker_recovery_id=self.operator_state.client.recovery_id,
                 unverified_tiles=self._list_unverified_tiles() if self._may_have_old_disk else [],
                 changed_cells=self._changes.changed_cells,
                 clock_lead_s=self._times.clock_lead_s,

@@ -151,6 +151,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """How far the fastest scout's clock is known to be ahead of the tablet's."""
     markers_read_at: float = math.inf
     """The tablet has every marker that any tablet had saved by then."""
+    marker_recovery_id: int | None = None
+    """Set while the holders have no quorum, and others are ready to replace them."""
     shard_synced_s: list[float | None] = []
     """Per shard, its last report of which the tablet has stored all views: None until there is one
     in this boot, and -inf from the loss of a view until the next."""

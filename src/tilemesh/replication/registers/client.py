@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Final, NamedTuple
 
 from tilemesh.protocol.mission import MissionPlan
@@ -38,6 +38,9 @@ _FAILURE_MEMORY_S: Final = 60.0
 _LOSS_TIMEOUT_S: Final = 30.0
 """After this long, a failed member without a spare leaves, whatever count remains. Otherwise no
 later restart of the others could be followed by an answer of all members."""
+_STALL_TIMEOUT_S: Final = 20.0
+"""Without a quorum for this long, other holders are prepared. A recovery is offered once they have
+been ready for as long again."""
 _MAX_EPOCH: Final = 2**32 - 1
 
 
@@ -70,6 +73,12 @@ class RegisterClient:
         """Like `state.read_at`, for all namespaces."""
         self.fetched_at = -math.inf
         """When a holder last returned a write that was new to this tablet."""
+        self.recovery_id: int | None = None
+        """Names the offer to replace holders that have lost their quorum. It is new each time."""
+        self.approved_ids: Collection[int] = ()
+        """The `recovery_id`s that the operator has approved. Another thread may assign it."""
+        self._quorum_at = self._unready_at = now
+        self._generator = generator
         self._node_id, self._plan, self._started_at = node_id, plan, now
         self._send_request, self._list_candidates = send_request, list_candidates
         self._request_id = generator.getrandbits(31)
@@ -115,6 +124,7 @@ class RegisterClient:
     def poll(self, now: float) -> None:
         self._update_sessions()
         self._update_state(now)
+        self._offer_recovery(now)
         if len(self.configurations) > 1:
             self._install_proposal(now)
         else:
@@ -196,6 +206,26 @@ class RegisterClient:
                 saved_ids |= {write_id}
         read_at = max(self.state.read_at, self._find_read_time(now, sessions))
         self.state = ClientState(writes, saved_ids, read_at)
+
+    def _offer_recovery(self, now: float) -> None:
+        """Install other holders without a quorum of the present ones, if the operator approves."""
+        storing_sessions = self._select_sessions(now, lambda s: s.can_store)
+        if self._has_quorum(now, storing_sessions, self.configurations):
+            self._quorum_at = now
+        is_stalled = now - self._quorum_at > _STALL_TIMEOUT_S
+        if is_stalled and now >= self._selection_at:
+            self._selection_at = now + _SELECTION_INTERVAL_S
+            self._select_members(now, self.configurations[-1].members)
+        members, epoch = self._selected_ids, self.configurations[-1].epoch + 1
+        ready_ids = self._select_sessions(now, lambda s: now - s.caught_up_at < LEASE_S).keys()
+        if not (is_stalled and len(members) >= 2 and ready_ids >= set(members)):
+            self._unready_at, self.recovery_id = now, None
+        elif self.recovery_id is None:
+            if now - self._unready_at > _STALL_TIMEOUT_S and epoch <= _MAX_EPOCH:
+                self.recovery_id = self._generator.getrandbits(32)
+        elif self.recovery_id in self.approved_ids and not self.is_transferring(now):
+            self._quorum_at, self.recovery_id = now, None
+            self._join_configurations((Configuration(epoch, members),))
 
     def _install_proposal(self, now: float) -> None:
         """Install the last proposal once its members have what all active ones held."""

@@ -93,10 +93,13 @@ def approve_recovery(
     clock: ClockDependency,
     recovery_id: Annotated[int, Path(ge=0, lt=2**32)],
 ) -> None:
-    """Accept the possible loss, and restart the region's shard from its survivor."""
+    """Accept the possible loss, and restart a region's shard or replace the markers' holders."""
     if clock is None:
         raise HTTPException(409, "the run has finished; use `tilemesh recover` on its directory")
     status = tablet_map.archive.read_snapshot().status
-    if status is None or all(stall.recovery_id != recovery_id for stall in status.stalls):
+    offered_ids = (
+        [status.marker_recovery_id, *(s.recovery_id for s in status.stalls)] if status else []
+    )
+    if recovery_id not in offered_ids:
         raise HTTPException(409, f"no stalled region has recovery_id {recovery_id} any more")
     tablet_map.annotations.add_recovery_id(recovery_id)

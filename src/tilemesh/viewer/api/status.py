@@ -150,6 +150,8 @@ class Status(ApiModel):
     """The markers whose current revision no quorum of drones has confirmed."""
     may_lack_markers: bool
     """No quorum of drones has been read since a restart or for 20 s, or the file was damaged."""
+    marker_recovery_id: int | None
+    """Set while no marker can be saved until `PUT /api/recoveries/{id}` replaces the holders."""
     changed_cell_count: int
     """The cells of announced changes, on which the list of decks depends."""
     priority_region: PriorityRegion | None
@@ -247,6 +249,7 @@ def get_status(
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
         may_lack_markers=marker_list.is_damaged or snapshot.may_lack_markers,
+        marker_recovery_id=status.marker_recovery_id if status else None,
         changed_cell_count=(
             sum(map(len, snapshot.status.changed_cells.values())) if snapshot.status else 0
         ),

@@ -48,6 +48,7 @@ export const state = {
   selectedDrone: null,
   /** The recovery whose possible loss the operator is reading. */
   recoveryId: null,
+  markerRecovery: null,
 };
 
 const watchers = [];
