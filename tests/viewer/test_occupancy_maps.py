@@ -116,3 +116,15 @@ def test_beam_whose_sides_are_mapped_with_gaps_is_not_free(tmp_path, slope, peri
     building = build_upright_patches((x, y) for x, y in beam if y % period)
     free = export_free_pixels(building, 0, tmp_path)
     assert not any(free[pixel] for pixel in beam[1:])
+
+
+def test_every_pixel_of_a_known_floor_has_its_gray_level(tmp_path):
+    building = BoxMap()
+    building.add_box((2, 1, 0), (3, 5, 2.9))
+    building.add_box((6, 2, 1.4), (8, 4, 3))  # A robot passes under it.
+    building.erase_box((0, 9, 0), (12, 12, 3))
+    building.verify_floor().volume.verdicts[40:] = Verdict.UNVERIFIED
+    expected = np.full((48, 48), 254)
+    expected[8:12, 4:20] = 0
+    expected[:, 36:] = expected[40:] = 205
+    np.testing.assert_array_equal(export_gray_levels(building, 0, tmp_path), expected)

@@ -84,6 +84,7 @@ def run_planned_nodes(
 ) -> None:
     """Run one planned node, or all of one host's, until the mission ends. Repeat it to restart."""
     from tilemesh.cli.compilation import report_compilation
+    from tilemesh.evaluation.earlier_recordings import build_stored_world
     from tilemesh.evaluation.flown_world import restore_mesh_keys
     from tilemesh.evaluation.precompilation import compile_in_background
     from tilemesh.runtime.deployment.deployment import read_config, run_config
@@ -93,7 +94,6 @@ def run_planned_nodes(
     from tilemesh.viewer.endpoint import create_endpoint
     from tilemesh.viewer.marker_exchange import start_marker_exchange
     from tilemesh.viewer.server import create_viewer_hook
-    from tilemesh.world.world import build_planned_world
 
     config, directory = read_config(config_path)
     tablet_hook: TabletHook = start_marker_exchange
@@ -104,7 +104,8 @@ def run_planned_nodes(
     with report_compilation():
         with compile_in_background():
             scenario = restore_mesh_keys(directory.read_scenario(), config.building_digest)
-            world = build_planned_world(scenario, directory.read_plan())
+            has_digest = config.building_digest is not None
+            world = build_stored_world(scenario, directory.read_plan(), has_digest)
         warm_kernels(Mission(world, directory.read_plan(), directory.path, RunOptions()))
     mission_s = (time.time() - config.start_unix_s) * config.speed
     typer.echo(f"Starting {len(config.node_ids)} nodes at mission time {mission_s:.0f} s")

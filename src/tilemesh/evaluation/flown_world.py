@@ -11,6 +11,7 @@ import trimesh
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
+from tilemesh.evaluation.earlier_recordings import build_stored_world
 from tilemesh.graphics.pinhole import Pixels
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.records import RunRecord
@@ -26,7 +27,6 @@ from tilemesh.world.recording.loader import list_camera_info_topics, list_root_f
 from tilemesh.world.textures.texture import Texture
 from tilemesh.world.world import (
     World,
-    build_planned_world,
     compute_search_bounds,
     create_grid,
     load_building,
@@ -105,7 +105,7 @@ def _build_with_reported_offset(directory: RunDirectory, scenario: Scenario) -> 
 def _list_earlier_sections(section: BuildingSection, plan: MissionPlan) -> list[BuildingSection]:
     """Return the keys that may reproduce how an earlier release interpreted `section`."""
     if section.kind == "recording":
-        axes = () if section.up_axis else ROTATIONS_TO_Z_UP
+        axes = (None,) if section.up_axis else ROTATIONS_TO_Z_UP  # None also levels a world.
         topics = list_camera_info_topics(Path(section.paths[0]))
         roots = () if section.world_frame else list_root_frames(Path(section.paths[0]))
         return [
@@ -133,7 +133,7 @@ def _build_checked_world(directory: RunDirectory, scenario: Scenario) -> World:
     if scenario.building.kind == "mesh" and run.building_digest is None and truth_path.exists():
         world = plan_world(scenario, _read_flown_mesh(scenario, plan, truth_path))
     else:
-        world = build_planned_world(scenario, plan)
+        world = build_stored_world(scenario, plan, run.building_digest is not None)
     if world.is_recording:
         # Releases differ in the readings that they count as stray, and so in the bounds.
         world.grid = plan.grid

@@ -28,7 +28,7 @@ Coordinate = Annotated[float, Meta(ge=-1e8, le=1e8)]
 Point = tuple[Coordinate, Coordinate, Coordinate]
 Angle = Annotated[float, Meta(ge=-360, le=360)]
 PositiveNumber = Annotated[float, Meta(gt=0, le=1e9)]
-CameraIntrinsics = tuple[PositiveNumber, PositiveNumber, Coordinate, Coordinate]
+CameraIntrinsics = tuple[PositiveNumber, Coordinate, Coordinate, Coordinate]
 DroneCount = Annotated[int, Meta(ge=0, le=MAX_DRONE_COUNT)]
 ByteCount = Annotated[int, Meta(ge=1, le=2**40)]
 SideLength = Annotated[float, Meta(ge=12, le=512)]
@@ -77,6 +77,7 @@ class BuildingSection(Section, frozen=True):
     color_intrinsics: CameraIntrinsics | None = None
     depth_scale: PositiveNumber | None = None
     time_unit: Literal["s", "ms", "us", "ns"] | None = None
+    up_direction: Point | None = None
     camera_mount: tuple[Coordinate, Coordinate, Coordinate, Angle, Angle, Angle] | None = None
     time_offset_s: Annotated[float, Meta(ge=-1e10, le=1e10)] | None = None
     depth_topic: str | tuple[str, ...] | None = None

@@ -8,7 +8,7 @@ from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSect
 
 _FILE_KEYS: Final = ("path", "scale", "up_axis", "floor_levels_m", "bounds")
 _CAMERA_KEYS: Final = ("intrinsics", "color_intrinsics", "depth_scale", "time_unit")
-_POSE_KEYS: Final = ("camera_mount", "time_offset_s")
+_POSE_KEYS: Final = ("camera_mount", "time_offset_s", "up_direction")
 _BAG_KEYS: Final = ("depth_topic", "color_topic", "camera_info_topic", "pose_topic", "world_frame")
 _SITE_KEYS: Final = ("search_bounds", "floor_levels_m", "entrance")
 # The generator's keys are ignored for other kinds, so that --set can replace the building of a
@@ -48,6 +48,11 @@ def _validate_building(building: BuildingSection) -> None:
     for key, bounds in (("bounds", building.bounds), ("search_bounds", building.search_bounds)):
         if bounds and any(low >= high for low, high in zip(*bounds, strict=True)):
             raise ScenarioError(f"building.{key} must be [minimum corner, maximum corner]")
+    for key in "intrinsics", "color_intrinsics":
+        if (intrinsics := getattr(building, key)) and intrinsics[1] == 0:
+            raise ScenarioError(f"building.{key}: fy must not be 0")
+    if building.up_direction and not any(building.up_direction):
+        raise ScenarioError("building.up_direction must not be [0, 0, 0]")
     levels = building.floor_levels_m
     if levels and list(levels) != sorted(set(levels)):
         raise ScenarioError(f"building.floor_levels_m must be ascending, got {list(levels)}")

@@ -1,5 +1,6 @@
 """Renders camera paths through box-shaped rooms, and writes them in the TUM layout."""
 
+import tomllib
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -8,6 +9,8 @@ from PIL import Image
 from scipy.spatial.transform import Rotation
 
 from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
+from tilemesh.graphics.raycast import MeshRayCaster
+from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import parse_scenario
 from tilemesh.world.sensor.camera import unproject_frame
 from tilemesh.world.world import build_world
@@ -53,6 +56,14 @@ def render_capture(positions, rotations, room=ROOM, intrinsics=INTRINSICS, camer
     return Capture(times_s, positions, rotations, *images)
 
 
+def render_mesh(mesh, capture):
+    """Return `capture` with the depth of `mesh`."""
+    caster, rays = MeshRayCaster(mesh.vertices, mesh.faces), compute_pixel_rays(80, 60, INTRINSICS)
+    poses = zip(capture.positions, capture.rotations.as_matrix(), strict=True)
+    depths_m = np.array([caster.cast(origin, rays @ turn.T)[0] for origin, turn in poses])
+    return replace(capture, depths_m=np.where(depths_m < 12, depths_m, 0).reshape(-1, 60, 80))
+
+
 def render_lap(frame_count=60, room=ROOM, pitch_rad=0.0, yaw_step_rad=0.3, **options):
     """The camera turns continuously on one lap around the middle of `room`."""
     angles = np.linspace(0, 2 * np.pi, frame_count, endpoint=False)
@@ -86,6 +97,13 @@ def create_scenario(building, **sections):
 
 def open_world(building, **sections):
     return build_world(create_scenario(building, **sections))
+
+
+def read_required_keys(building):
+    """Return the keys that the refusal of `building` prints."""
+    with pytest.raises(ScenarioError, match=r"add them to \[building\]:") as refusal:
+        open_world(building)
+    return tomllib.loads(str(refusal.value).partition("[building]:")[2])
 
 
 def collect_scout_points(world):

@@ -38,15 +38,6 @@ def test_camera_mount_does_not_change_the_declared_up_axis(tmp_path, mount, worl
     assert_has_poses(tmp_path, writer, capture)
 
 
-def test_bag_that_turns_about_y_overrules_its_declaration_with_a_warning(tmp_path):
-    """As in motion capture, both the world and the body have y up."""
-    capture, bodies = create_flight(IDENTITY)
-    axes = Rotation.from_euler("x", -90, degrees=True)
-    recorded = capture.transform_world(axes)
-    writer = add_body(create_writer(capture), recorded, axes * bodies * axes.inv(), axes)
-    assert "building.up_axis" in assert_has_poses(tmp_path, writer, capture).building.warnings[0]
-
-
 def test_portrait_camera_that_only_pitches_needs_the_up_axis(tmp_path):
     bodies = Rotation.from_euler("y", 0.25 * np.sin(np.arange(40) / 2)[:, None])
     positions = create_flight(IDENTITY)[0].positions
@@ -142,3 +133,50 @@ def test_damaged_image_affects_only_its_frame(tmp_path, index):
 def test_missing_first_part_gets_a_warning(tmp_path):
     BagWriter(".bag").add_robot(create_flight(IDENTITY)[0]).write_bag(tmp_path, "part_1")
     assert "missing: part_0." in open_world({"path": str(tmp_path)}).building.warnings[0]
+
+
+def test_repeated_static_frame_does_not_exclude_the_only_robot(tmp_path):
+    capture, bodies = create_flight(IDENTITY)
+    local = capture.transform_world(IDENTITY, (-4, -3, 0))
+    writer = add_body(create_writer(capture), local, bodies, IDENTITY, namespace="/drone")
+    writer.add_transform("/drone/tf", 0, "map", "odom", (4, 3, 0), IDENTITY)
+    writer.add_transform("/tf_static", 0, "base_link", "camera", (0, 0, 0), OPTICAL_AXES)
+    for time_s, *pose in zip(local.times_s, local.positions, bodies, strict=True):
+        writer.add_pose("/drone/odom", time_s, "base_link", *pose)
+    assert_has_poses(tmp_path, writer, capture)
+
+
+def test_global_odometry_beside_namespaced_tf_needs_the_pose_topic(tmp_path):
+    capture, bodies = create_flight(IDENTITY)
+    other = capture.transform_world(IDENTITY, (1, 2, 0))
+    writer = add_body(create_writer(capture), other, bodies, IDENTITY, namespace="/robot2")
+    writer.add_transform("/tf_static", 0, "base_link", "camera", (0, 0, 0), OPTICAL_AXES)
+    for time_s, *pose in zip(capture.times_s, capture.positions, bodies, strict=True):
+        writer.add_pose("/odom", time_s, "base_link", *pose)
+    keys = {"path": str(writer.write_bag(tmp_path))}
+    with pytest.raises(ScenarioError, match=r"set building\.pose_topic"):
+        open_world(keys)
+    frames = open_world({**keys, "pose_topic": "/odom"}).recording.frames
+    np.testing.assert_allclose(frames.positions, capture.positions, atol=1e-3)
+
+
+def test_short_tracked_flight_ignores_the_setpoint_topic(tmp_path):
+    capture, bodies = create_flight(IDENTITY)
+    capture = render_capture(capture.positions * 0.18 + (3, 2.5, 1.2), capture.rotations)
+    writer = add_body(create_writer(capture), capture, bodies, IDENTITY, "vicon")
+    for time_s, position, body in zip(capture.times_s, capture.positions, bodies, strict=True):
+        writer.add_pose("/setpoint", time_s, None, position + 1, body)
+    assert_has_poses(tmp_path, writer, capture)
+
+
+def test_own_camera_info_may_name_the_color_frame(tmp_path):
+    capture, bodies = create_flight(IDENTITY)
+    writer = add_body(create_writer(capture), capture, bodies, IDENTITY)
+    writer.add_images("/color", "color", capture.times_s, capture.colors, "rgb8")
+    writer.list_messages("/depth/camera_info")[0].header.frame_id = "color"
+    assert_has_poses(tmp_path, writer, capture)
+
+
+def test_single_bag_with_a_year_in_its_name_is_complete(tmp_path):
+    BagWriter(".bag").add_robot(create_flight(IDENTITY)[0]).write_bag(tmp_path, "flight_2024")
+    assert "missing" not in " ".join(open_world({"path": str(tmp_path)}).building.warnings)

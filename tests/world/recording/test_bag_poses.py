@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from scipy.spatial.transform import Rotation
 
+from testbed.world.recording.bag_flights import add_body
 from testbed.world.recording.bag_poses import (
     LAP,
     START_S,
@@ -15,8 +16,11 @@ from testbed.world.recording.bag_poses import (
 )
 from testbed.world.recording.bag_writer import BagWriter
 from testbed.world.recording.captures import (
+    OPTICAL_AXES,
     assert_shows_room,
     open_world,
+    read_required_keys,
+    render_capture,
     write_tum,
 )
 from tilemesh.evaluation.scoring.scorer import Scorer
@@ -112,3 +116,25 @@ def test_tracker_may_pass_through_the_identity_but_not_jump_to_it():
     samples[:, 1] = [-0.6, -0.4, -0.2, 0, 0.2, 0.4, 0.6, 0.8, 0, 0]
     is_lost = np.isnan(interpolate_poses(samples, times_s)[:, 0])
     assert np.flatnonzero(is_lost).tolist() == [8, 9]
+
+
+def write_straight_flight(directory, has_static=False, lag_s=0):
+    """The body keeps its attitude and its speed. The camera looks 20 degrees down."""
+    positions = np.linspace((1, 3, 1.4), (5, 3, 1.4), 30)
+    bodies, mount = Rotation.identity(30), Rotation.from_euler("y", 20, degrees=True)
+    capture = render_capture(positions, bodies * mount * OPTICAL_AXES)
+    writer = add_body(BagWriter(".mcap"), capture, bodies, mount)
+    writer.add_images("/depth", "camera", capture.times_s + lag_s, capture.depths_m, "16UC1")
+    writer.messages = [(t - lag_s * ("depth" in name), name, m) for t, name, m in writer.messages]
+    if not has_static:
+        writer.remove_topic("/tf_static")
+    return {"path": str(writer.write_bag(directory))}
+
+
+def test_missing_mount_that_a_straight_flight_does_not_determine_is_refused(tmp_path):
+    assert "camera_mount" in read_required_keys(write_straight_flight(tmp_path))
+
+
+def test_clock_offset_that_a_steady_flight_does_not_determine_is_refused(tmp_path):
+    keys = read_required_keys(write_straight_flight(tmp_path, has_static=True, lag_s=100))
+    assert keys == {"time_offset_s": pytest.approx(-100, abs=1)}

@@ -8,11 +8,13 @@ from scipy.spatial.transform import Rotation
 
 from testbed.world.recording.bag_writer import BagWriter
 from testbed.world.recording.captures import (
+    INTRINSICS,
     OPTICAL_AXES,
     assert_shows_room,
     collect_scout_points,
     create_scenario,
     open_world,
+    read_required_keys,
     render_capture,
     render_lap,
     write_tum,
@@ -45,7 +47,8 @@ def test_bag_shows_the_room(tmp_path, suffix, depth, color, poses):
 
 
 def test_bag_gives_the_frames_of_its_tum_form(tmp_path):
-    expected = collect_scout_points(open_world(write_tum(tmp_path / "tum", LAP, 1000)))
+    building = write_tum(tmp_path / "tum", LAP, 1000) | {"depth_scale": 1000}
+    expected = collect_scout_points(open_world(building))
     actual = collect_scout_points(open_bag(BagWriter(".mcap").add_robot(LAP), tmp_path))
     np.testing.assert_allclose(actual[0], expected[0], atol=1e-4)
     np.testing.assert_array_equal(actual[1], expected[1])
@@ -93,14 +96,15 @@ def test_chain_includes_the_interpolated_correction_of_odometry(tmp_path, poses)
         open_world({"path": path, "world_frame": "earth"})
 
 
-def test_odometry_without_tf_is_converted_to_optical_axes(tmp_path):
+def test_planar_odometry_without_tf_needs_the_camera_mount(tmp_path):
     writer = BagWriter(".bag").add_robot(LAP, poses=None)
     writer.remove_topic("/tf_static")
     for time_s, position, rotation in zip(LAP.times_s, LAP.positions, LAP.rotations, strict=True):
         writer.add_pose("/odom", time_s, "base_link", position, rotation * OPTICAL_AXES.inv())
-    world = open_bag(writer, tmp_path)
-    assert_shows_room(world)
-    assert "Record /tf_static" in world.building.warnings[0]
+    building = {"path": str(writer.write_bag(tmp_path))}
+    keys = read_required_keys(building)
+    assert keys == {"camera_mount": [0] * 6}
+    assert_shows_room(open_world(building | keys))
 
 
 def test_separate_color_camera_is_registered_to_the_depth_camera(tmp_path):
@@ -112,6 +116,25 @@ def test_separate_color_camera_is_registered_to_the_depth_camera(tmp_path):
     writer.add_images("/camera/color", "color", LAP.times_s, colors, "rgb8", intrinsics)
     writer.add_transform("/tf_static", 0, "camera_optical", "color", position, rotation)
     assert_shows_room(open_bag(writer, tmp_path))
+
+
+@pytest.mark.parametrize("has_color_frames", [False, True])
+def test_cameras_that_share_their_topics_keep_their_mounts_and_lenses(tmp_path, has_color_frames):
+    writer = BagWriter(".mcap")
+    for time_s, *pose in zip(LAP.times_s, LAP.positions, LAP.rotations, strict=True):
+        writer.add_transform("/tf", time_s, "odom", "rig", *pose)
+    for frame, angle_rad, intrinsics in ("a", 0.4, INTRINSICS), ("b", -2, (50, 50, 39.5, 29.5)):
+        position, rotation = (0.1 * angle_rad, 0, 0), Rotation.from_euler("y", angle_rad)
+        positions = LAP.positions + LAP.rotations.apply(position)
+        capture = render_capture(positions, LAP.rotations * rotation, intrinsics=intrinsics)
+        color_frame = frame + "_color" * has_color_frames
+        for name in {frame, color_frame}:
+            writer.add_transform("/tf_static", 0, "rig", name, position, rotation)
+        writer.add_images("/depth", frame, LAP.times_s, capture.depths_m, "16UC1", intrinsics)
+        writer.add_images("/color", color_frame, LAP.times_s, capture.colors, "rgb8", intrinsics)
+    world = open_bag(writer, tmp_path)
+    assert_shows_room(world, frame_count=120)
+    assert world.building.warnings == ()
 
 
 def test_topics_of_two_robots_are_listed_and_can_be_selected(tmp_path):

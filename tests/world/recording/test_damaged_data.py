@@ -34,15 +34,19 @@ def test_messages_after_a_damaged_sqlite_page_are_used(tmp_path):
     assert "damaged" in world.building.warnings[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="raw pixels have no checksum")
-def test_overwritten_pixels_get_a_warning(tmp_path):
+def test_overwritten_raw_pixels_are_read_as_stored_since_sqlite_has_no_checksum(tmp_path):
     path = write_database(tmp_path)
     with closing(sqlite3.connect(path)) as database, database:
-        query = "SELECT id, data FROM messages WHERE length(data) > 9000 LIMIT 1 OFFSET 40"
+        query = "SELECT id, data FROM messages WHERE length(data) / 1000 = 9 LIMIT 1 OFFSET 40"
         row_id, data = database.execute(query).fetchone()
-        data = data[:2000] + np.random.default_rng(0).bytes(1000) + data[3000:]
+        data = data[:2000] + np.full(500, 0x0808, np.uint16).tobytes() + data[3000:]
         database.execute("UPDATE messages SET data = ? WHERE id = ?", (data, row_id))
-    assert open_world({"path": str(path)}).building.warnings
+    world = open_world({"path": str(path)})
+    depths_m = np.array([frame.depth for frame in world.recording.frames])
+    is_changed = np.isfinite(depths_m) & (np.abs(depths_m - LAP.depths_m) > 0.001)
+    assert np.flatnonzero(is_changed.any(axis=(1, 2))).tolist() == [40]
+    assert depths_m[is_changed] == pytest.approx(0x0808 / 1000)
+    assert world.building.warnings == ()
 
 
 def test_frames_after_a_pose_jump_along_a_tunnel_are_skipped(tmp_path):

@@ -7,11 +7,12 @@ import pytest
 from scipy.spatial.transform import Rotation
 
 from testbed.world.recording.captures import (
+    INTRINSICS,
     OPTICAL_AXES,
     ROOM,
     assert_shows_room,
-    collect_scout_points,
     open_world,
+    read_required_keys,
     render_capture,
     render_lap,
     write_tum,
@@ -31,18 +32,51 @@ def test_clean_recording_has_no_notes_or_warnings(tmp_path):
 
 @pytest.mark.parametrize("start_s", [0, 5000, 1.7e9])
 @pytest.mark.parametrize("time_scales", [(1e9, 1e9, 1e9), (1e3, 1e6, 1)])
-def test_time_units_are_inferred(tmp_path, start_s, time_scales):
+def test_other_time_unit_is_refused_with_its_key(tmp_path, start_s, time_scales):
     capture = replace(LAP, times_s=start_s + np.arange(60) / 5)
-    world = open_world(write_tum(tmp_path, capture, time_scales=time_scales))
+    building = write_tum(tmp_path, capture, time_scales=time_scales)
+    keys = read_required_keys(building)
+    assert keys == {"time_unit": "ns" if time_scales[0] == 1e9 else "ms"}
+    world = open_world(building | keys)
     assert_shows_room(world)
     np.testing.assert_allclose(np.diff(world.recording.frames.times_s), 0.2, atol=1e-4)
 
 
 @pytest.mark.parametrize("depth_scale", [256, 1000, 4000])
-def test_depth_unit_is_inferred(tmp_path, depth_scale):
-    world = open_world(write_tum(tmp_path, LAP, depth_scale))
+def test_other_depth_unit_is_refused_with_its_key(tmp_path, depth_scale):
+    building = write_tum(tmp_path, LAP, depth_scale)
+    keys = read_required_keys(building)
+    assert keys == {"depth_scale": depth_scale}
+    assert_shows_room(open_world(building | keys))
+
+
+@pytest.mark.parametrize("columns", [[[7]], [[7, 0.25]]], ids=["id", "id-and-variance"])
+def test_columns_after_the_pose_are_ignored(tmp_path, columns):
+    poses = np.hstack([LAP.poses, np.arange(60)[:, None] * columns])
+    assert_shows_room(open_world(write_tum(tmp_path, LAP, poses=poses)))
+
+
+def write_left_handed(directory, world_axes):
+    """As in ICL-NUIM, the camera's y axis points up, and fy is negative."""
+    rotations = Rotation.from_matrix(world_axes @ LAP.rotations.as_matrix() @ np.diag([1, -1, 1]))
+    capture = replace(LAP, positions=LAP.positions @ world_axes.T, rotations=rotations)
+    intrinsics = np.multiply(INTRINSICS, (1, -1, 1, 1)).tolist()
+    return write_tum(directory, capture) | {"intrinsics": intrinsics}
+
+
+@pytest.mark.parametrize(
+    ("world_axes", "keys"), [(np.eye(3)[[0, 2, 1]], {}), (np.diag([1, -1, 1]), {"up_axis": "z"})]
+)
+def test_negative_focal_length_gives_the_room_and_not_its_mirror_image(tmp_path, world_axes, keys):
+    world = open_world(write_left_handed(tmp_path, world_axes) | keys)
     assert_shows_room(world)
-    assert f"{depth_scale} depth units per metre" in world.building.notes[0]
+    np.testing.assert_allclose(world.recording.frames.positions, LAP.positions, atol=1e-4)
+
+
+def test_negative_focal_length_with_images_stored_bottom_up_is_refused(tmp_path):
+    building = write_tum(tmp_path, replace(LAP, depths_m=LAP.depths_m[:, ::-1]))
+    with pytest.raises(ScenarioError, match="could be mirrored"):
+        open_world(building | {"intrinsics": [40, -40, 39.5, 29.5], "up_axis": "z"})
 
 
 def test_depth_scale_that_the_frames_contradict_is_refused(tmp_path):
@@ -79,39 +113,9 @@ def test_poses_in_another_unit_need_the_scale(tmp_path, scale):
     ],
 )
 def test_pose_convention_is_inferred(tmp_path, poses, note):
-    world = open_world(write_tum(tmp_path, LAP, 1000, poses))
+    world = open_world(write_tum(tmp_path, LAP, poses=poses))
     assert_shows_room(world)
     assert note in " ".join(world.building.notes)
-
-
-@pytest.mark.parametrize(("angle_deg", "up_axis"), [(-90, None), (90, None), (180, "-z")])
-def test_up_axis_is_inferred_or_requested(tmp_path, angle_deg, up_axis):
-    capture = LAP.transform_world(Rotation.from_euler("x", angle_deg, degrees=True))
-    building = write_tum(tmp_path, capture)
-    if up_axis:
-        with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
-            open_world(building)
-    assert_shows_room(open_world({**building, "up_axis": up_axis}))
-
-
-@pytest.mark.parametrize("yaw_step_rad", [0.3, 0.002])
-def test_world_of_a_tilted_first_camera_is_levelled(tmp_path, yaw_step_rad):
-    capture = render_lap(pitch_rad=-0.6, yaw_step_rad=yaw_step_rad)
-    rotation = capture.rotations[0].inv()
-    capture = capture.transform_world(rotation, -rotation.apply(capture.positions[0]))
-    world = open_world(write_tum(tmp_path, capture))
-    heights_m = collect_scout_points(world)[0][:, 2]
-    assert np.quantile(heights_m, [0, 0.4]) == pytest.approx(-1.5, abs=0.02)
-
-
-def test_tilted_world_gets_a_warning(tmp_path):
-    capture = LAP.transform_world(Rotation.from_euler("x", 15, degrees=True))
-    assert "tilted by 15 degrees" in open_world(write_tum(tmp_path, capture)).building.warnings[0]
-
-
-def test_camera_that_looks_straight_down_keeps_z_up(tmp_path):
-    world = open_world(write_tum(tmp_path, render_lap(pitch_rad=-np.pi / 2, yaw_step_rad=0)))
-    assert world.building.floor_levels_m == pytest.approx([-0.1], abs=0.01)
 
 
 @pytest.mark.parametrize("lost", [slice(20, 30), slice(10), slice(50, 60)])
@@ -203,7 +207,7 @@ def test_noise_and_outliers_change_no_inference(tmp_path, seed):
     depths_m = LAP.depths_m * random.normal(1, 0.01, shape) * (random.random(shape) > 0.05)
     depths_m = np.where(random.random(shape) < 0.005, random.uniform(0, 6, shape), depths_m)
     capture = replace(LAP, depths_m=depths_m, positions=random.normal(LAP.positions, 0.02))
-    building = open_world(write_tum(tmp_path, capture, 1000)).building
+    building = open_world(write_tum(tmp_path, capture, 1000) | {"depth_scale": 1000}).building
     assert building.warnings == ()
     assert building.floor_levels_m == pytest.approx([-0.1], abs=0.03)
     np.testing.assert_allclose(building.bounds, ROOM, atol=0.7)

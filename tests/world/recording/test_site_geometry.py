@@ -1,7 +1,4 @@
-"""A recording's tilt, floors, invalid depth and bounds, and its up axis under other mounts."""
-
-from contextlib import suppress
-from dataclasses import replace
+"""A recording's slopes, floors, invalid depth and bounds."""
 
 import numpy as np
 import pytest
@@ -10,42 +7,21 @@ from scipy.spatial import KDTree
 from scipy.spatial.transform import Rotation
 
 from testbed.evaluation.maps import create_updates
-from testbed.world.axes import TO_Y_UP, assert_has_heights
+from testbed.world.axes import assert_has_heights
 from testbed.world.mesh_sites import create_boxes
 from testbed.world.recording.bag_flights import IDENTITY, create_flight, create_writer
-from testbed.world.recording.capture_corpus import MOTIONS, render_flight
 from testbed.world.recording.captures import (
-    INTRINSICS,
     OPTICAL_AXES,
     ROOM,
     collect_scout_points,
     open_world,
     render_capture,
     render_lap,
+    render_mesh,
     write_tum,
 )
 from tilemesh.evaluation.scoring import Scorer
-from tilemesh.graphics.pinhole import compute_pixel_rays
-from tilemesh.graphics.raycast import MeshRayCaster
-from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.recording.images import decode_image, normalize_depth
-
-
-def render_mesh(mesh, capture):
-    """Return `capture` with the depth of `mesh`."""
-    caster, rays = MeshRayCaster(mesh.vertices, mesh.faces), compute_pixel_rays(80, 60, INTRINSICS)
-    poses = zip(capture.positions, capture.rotations.as_matrix(), strict=True)
-    depths_m = np.array([caster.cast(origin, rays @ turn.T)[0] for origin, turn in poses])
-    return replace(capture, depths_m=np.where(depths_m < 12, depths_m, 0).reshape(-1, 60, 80))
-
-
-@pytest.mark.parametrize(("axis", "angle_deg"), [("y", 3), ("x", -5), ("y", 20)])
-def test_tilted_z_up_world_is_levelled(tmp_path, axis, angle_deg):
-    capture = render_lap()
-    tilted = capture.transform_world(Rotation.from_euler(axis, angle_deg, degrees=True))
-    world = open_world(write_tum(tmp_path, tilted))
-    assert_has_heights(world, capture)
-    assert "building.up_axis" in world.building.warnings[0]
 
 
 def render_slope(site, is_camera_tilted=False):
@@ -77,22 +53,18 @@ def test_slope_under_a_level_camera_is_not_levelled(tmp_path, site):
     assert not world.building.warnings
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a tilted world")
-def test_leaning_room_around_a_ground_robot_is_not_levelled(tmp_path):
-    capture = render_slope("room", is_camera_tilted=True)
+@pytest.mark.parametrize("site", ["room", "deck", "tunnel"])
+def test_slope_under_a_ground_robot_is_not_levelled(tmp_path, site):
+    capture = render_slope(site, is_camera_tilted=True)
     assert_has_heights(open_world(write_tum(tmp_path, capture)), capture)
 
 
-@pytest.mark.parametrize("offset", [(80, 0, 0), (500_000, 5_400_000, 300)])
-def test_levelling_keeps_the_site_within_its_bounds(tmp_path, offset):
-    capture = render_lap().transform_world(Rotation.from_euler("y", 3, degrees=True), offset)
-    bounds = ROOM + offset + [[-1], [1]]
-    world = open_world(write_tum(tmp_path, capture) | {"bounds": bounds.tolist()})
-    building, positions = world.building, world.recording.frames.positions
-    np.testing.assert_allclose(np.ptp(building.vertices, axis=0), ROOM[1], atol=0.05)
-    assert building.floor_levels_m[0] == pytest.approx(offset[2] - 0.3, abs=0.1)
-    restored = Rotation.from_rotvec(building.site_rotation).apply(positions + building.site_offset)
-    np.testing.assert_allclose(restored, capture.positions, atol=1e-3, rtol=0)
+def test_heights_are_in_the_frame_of_the_poses(tmp_path):
+    """Poses that all are 0.15 m too low equal those of a site that is 0.15 m lower."""
+    lowered = render_lap().transform_world(IDENTITY, (0, 0, -0.15))
+    world = open_world(write_tum(tmp_path, lowered))
+    assert_has_heights(world, lowered)
+    assert world.building.floor_levels_m == pytest.approx([-0.25], abs=0.01)
 
 
 def test_sloping_floor_between_plumb_walls_is_not_levelled(tmp_path):
@@ -174,35 +146,6 @@ def test_gimbal_does_not_bridge_a_gap_in_the_localizer(tmp_path):
     frames = open_world({"path": str(writer.write_bag(tmp_path))}).recording.frames
     expected = np.delete(capture.positions, range(15, 25), axis=0)
     np.testing.assert_allclose(frames.positions, expected, atol=1e-3)
-
-
-@pytest.mark.parametrize("motion", MOTIONS)
-@pytest.mark.parametrize("mount", ["rolled", "downward"])
-@pytest.mark.parametrize("axes", [TO_Y_UP, None], ids=["y-up", "first-camera"])
-def test_rolled_or_downward_camera_in_a_hall_is_upright_or_refused(tmp_path, axes, mount, motion):
-    capture = render_flight("hall", mount, motion, 1)
-    if axes is None:
-        axes = capture.rotations[0].inv()
-        capture = capture.transform_world(IDENTITY, -capture.positions[0])
-    with suppress(ScenarioError):
-        world = open_world(write_tum(tmp_path, capture.transform_world(axes)))
-        up = Rotation.from_rotvec(world.building.site_rotation).apply((0, 0, 1))
-        np.testing.assert_allclose(up, axes.apply((0, 0, 1)), atol=0.02)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a walk along a corridor")
-def test_camera_that_descends_a_shaft_is_upright_or_refused(tmp_path):
-    t = np.arange(20)
-    positions = np.column_stack([1.5 + 0.2 * np.sin(t), np.full(20, 1.3), 9 - 0.3 * t])
-    cameras = Rotation.from_euler("ZY", [(90, 90)] * 20, degrees=True) * OPTICAL_AXES
-    capture = render_capture(positions, cameras, np.array([[0, 0, 0], [3, 2.7, 10]]))
-    with suppress(ScenarioError):
-        assert_has_heights(open_world(write_tum(tmp_path, capture)), capture)
-
-
-def test_rolled_camera_that_pans_in_an_aisle_needs_the_up_axis(tmp_path):
-    with pytest.raises(ScenarioError, match=r"set building\.up_axis"):
-        open_world(write_tum(tmp_path, render_flight("aisle", "rolled", "panning", 300)))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it passes for the roofs of cars")

@@ -12,6 +12,7 @@ from testbed.world.recording.bag_writer import BagWriter
 from testbed.world.recording.captures import (
     ROOM,
     create_scenario,
+    read_required_keys,
     render_capture,
     render_lap,
     write_tum,
@@ -25,7 +26,8 @@ def test_las_of_a_levelled_recording_has_the_axes_of_its_poses(tmp_path):
     capture = render_lap(pitch_rad=-0.35)
     origin, axes = capture.positions[0], capture.rotations[0]
     recorded = capture.transform_world(axes.inv(), -axes.inv().apply(origin))
-    scenario = create_scenario(write_tum(tmp_path / "scan", recorded), sensor={}, duration_s=6)
+    building = write_tum(tmp_path / "scan", recorded)
+    scenario = create_scenario(building | read_required_keys(building), sensor={}, duration_s=6)
     api.run_mission(scenario, tmp_path / "run")
     export_map(tmp_path / "run", tmp_path / "map.las")
     points = axes.apply(np.array(laspy.read(tmp_path / "map.las").xyz)) + origin

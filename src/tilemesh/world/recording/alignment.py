@@ -1,7 +1,8 @@
 """Finds the camera's mount on the tracked body, and the offset between their clocks.
 
 Both are fitted so that the points of one frame lie on the surface of a later one. The fit replaces
-what the recording declares only if it explains the frames clearly better.
+what the recording declares only if it explains the frames clearly better. A fit that the motion
+does not determine is refused.
 See journal/world/decisions/bag-faults.md.
 """
 
@@ -16,7 +17,12 @@ from scipy.spatial.transform import Rotation
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.world.arrays import FloatArray
-from tilemesh.world.recording.calibration import PoseConvention, guess_convention, select_pairs
+from tilemesh.world.recording.calibration import (
+    TUM_DEPTH_SCALE,
+    PoseConvention,
+    guess_convention,
+    select_pairs,
+)
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
 from tilemesh.world.recording.images import (
     compute_points_and_normals,
@@ -24,7 +30,8 @@ from tilemesh.world.recording.images import (
     subsample_depth,
 )
 from tilemesh.world.recording.mount import Mount, create_mount
-from tilemesh.world.recording.source import MAX_LAG_S
+from tilemesh.world.recording.required_keys import RequiredKey
+from tilemesh.world.recording.source import MAX_LAG_S, FrameSource
 from tilemesh.world.recording.tracking import remove_frozen_frames
 from tilemesh.world.recording.trajectory import smooth_poses
 
@@ -57,8 +64,8 @@ _MIN_SHIFT_M: Final = 0.1
 """A declared value stays if the fit moves the map by less."""
 _MIN_OVERLAP_SHARE: Final = 0.15
 _MIN_PAIR_COUNT: Final = 8
-_MIN_ANGLE_SENSITIVITY: Final = 0.01
-"""Error per radian of the mount. Below it, the motion does not determine the angle."""
+_MIN_SENSITIVITIES: Final = np.array([0.003, *[0.01] * 3, *[0.003] * 3])
+"""Error per second, radian and metre. Below it, the motion does not determine a parameter."""
 _ITERATION_COUNT: Final = 15
 _DERIVATIVE_STEP: Final = 2e-3
 _DAMPING: Final = 1e-6
@@ -213,25 +220,37 @@ class _Pairs:
         return np.asarray(points / alignment.depth_scale + shifts[self._pair_indices])
 
 
+def pose_as_declared(frames: RecordedFrames, section: BuildingSection) -> RecordedFrames:
+    """Return those of one source's frames that have a pose before any fit."""
+    depth_scale = section.depth_scale or frames.source.declared_depth_scale or TUM_DEPTH_SCALE
+    frames = _pose_frames(frames, _list_starts(frames, section)[0], section.scale or 1)
+    return frames.replace_fields(depth_scale=depth_scale)
+
+
 def align_frames(frames: RecordedFrames, section: BuildingSection) -> RecordedFrames:
     """Return those of one source's frames that have a pose, with it."""
-    source, pose_scale = frames.source, section.scale or 1
-    mount = create_mount(section.camera_mount) if section.camera_mount else source.mount
+    source, pose_scale, starts = frames.source, section.scale or 1, _list_starts(frames, section)
     is_mount_missing = bool(source.missing_mount) and not section.camera_mount
     parameters = _TIME * (section.time_offset_s is None) + _MOUNT * (not section.camera_mount)
-    starts = [_Alignment(item, mount, PoseConvention(), 1) for item in source.clock_offsets_s]
     baselines = [_create_baseline(frames, start, section) for start in starts if parameters]
     if result := _select_fit(baselines, parameters, is_mount_missing, starts[0].offset_s):
-        _report_alignment(frames, *result, starts[0].offset_s)
-        return _pose_frames(frames, result[0].alignment, pose_scale)
+        fit, has_new_mount = result
+        fitted = _TIME * bool(fit.alignment.offset_s != starts[0].offset_s)
+        _report_fit(source, fit, fitted + _MOUNT * (has_new_mount or is_mount_missing))
+        return _pose_frames(frames, fit.alignment, pose_scale)
     if not (frames := _pose_frames(frames, starts[0], pose_scale)):
         raise ScenarioError(source.describe_missing_poses())
-    if is_mount_missing:
-        source.warnings.append(
-            f"{source.missing_mount}, so they are assumed to coincide. Record /tf_static, or set "
-            "building.camera_mount."
-        )
+    if is_mount_missing and (declared := baselines[0]) and declared.cost <= _MAX_FITTED_COST:
+        _report_fit(source, declared, _MOUNT)
+    elif is_mount_missing:
+        reason = f"{source.missing_mount}, and no fitted mount explains the frames"
+        source.required_keys.append(RequiredKey("camera_mount", (0.0,) * 6, reason))
     return frames
+
+
+def _list_starts(frames: RecordedFrames, section: BuildingSection) -> list[_Alignment]:
+    mount = create_mount(section.camera_mount) if section.camera_mount else frames.source.mount
+    return [_Alignment(item, mount, PoseConvention(), 1) for item in frames.source.clock_offsets_s]
 
 
 def _select_fit(
@@ -371,27 +390,30 @@ def _is_better(fit: _Fit, other: _Fit, min_gain: float) -> bool:
     return fit.cost < (1 - min_gain) * other.cost - _NEGLIGIBLE_COST
 
 
-def _report_alignment(
-    frames: RecordedFrames, fit: _Fit, has_new_mount: bool, declared_offset_s: float
-) -> None:
-    source, alignment = frames.source, fit.alignment
+def _report_fit(source: FrameSource, fit: _Fit, fitted: list[int]) -> None:
+    """Note the `fitted` parameters, or require their keys if the motion leaves one undetermined."""
+    alignment = fit.alignment
     if differences := alignment.convention.describe_differences():
         source.notes.append(f"the frames agree only if the poses {differences}: assuming so")
-    if alignment.offset_s != declared_offset_s:
-        source.notes.append(
-            f"the frames agree with building.time_offset_s = {alignment.offset_s:.3f}: assuming so"
-        )
-    if not has_new_mount:
+    if not fitted:
         return
-    setting = f"building.camera_mount = {alignment.mount.format_key()}"
-    source.notes.append(f"the frames agree with {setting}: assuming so")
-    hessian, _ = fit.pairs.linearize_errors(alignment, _MOUNT)
-    covariance = np.linalg.inv(hessian + _DAMPING * np.eye(6))[:3, :3]
-    if np.linalg.eigvalsh(covariance).max() > _MIN_ANGLE_SENSITIVITY**-2:
-        source.warnings.append(
-            "The camera's motion does not determine every angle of its mount, so the map may be "
-            "tilted. Set building.camera_mount."
-        )
+    hessian, _ = fit.pairs.linearize_errors(alignment, fitted)
+    variances = np.linalg.inv(hessian + _DAMPING * np.eye(len(fitted))).diagonal()
+    is_undetermined = (variances**-0.5 < _MIN_SENSITIVITIES[fitted]).any()
+    reason = (
+        f"{source.name}: {source.missing_mount or 'The declared poses do not fit the frames'}, and "
+        "the camera's motion does not determine every value of the fit. Motion in a plane hides "
+        "the camera's height, on a line its roll, and at a steady rate the clocks' offset"
+    )
+    for parameter, key in (
+        (_TIME[0], RequiredKey("time_offset_s", float(alignment.offset_s), reason)),
+        (_MOUNT[0], RequiredKey("camera_mount", alignment.mount.convert_to_key(), reason)),
+    ):
+        if parameter in fitted:
+            source.notes.append(
+                f"the frames agree with building.{key.format_assignment()}: assuming so"
+            )
+            source.required_keys += [key] * bool(is_undetermined)
 
 
 def _pose_frames(frames: RecordedFrames, alignment: _Alignment, scale: float) -> RecordedFrames:

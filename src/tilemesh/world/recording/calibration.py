@@ -1,4 +1,4 @@
-"""Finds the depth unit and the pose convention under which overlapping frames agree.
+"""Finds the pose convention under which overlapping frames agree, and checks the depth unit.
 
 Each hypothesis predicts the depth that one frame should measure at another frame's points. A
 hypothesis is rejected if another has a clearly smaller error on the points that both can compare.
@@ -16,8 +16,10 @@ from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
 from tilemesh.world.recording.images import RgbdImage, project_points, subsample_depth
+from tilemesh.world.recording.required_keys import RequiredKey
 
-_COMMON_DEPTH_SCALES: Final = (5000.0, 1000.0, 1.0)
+TUM_DEPTH_SCALE: Final = 5000.0
+_COMMON_DEPTH_SCALES: Final = (TUM_DEPTH_SCALE, 1000.0, 1.0)
 _OTHER_DEPTH_SCALES: Final = (4000.0, 10_000.0, 6553.5, 256.0, 100.0)
 _PLAUSIBLE_MEDIAN_DEPTH_M: Final = (0.25, 15.0)
 _SCALE_TOLERANCE: Final = 0.12
@@ -166,18 +168,17 @@ def _select_depth_scale(
             f"poses, which is {setting}. Set building.depth_scale to the depth units per metre, "
             "and building.scale if the poses are not in metres; also check building.intrinsics"
         )
-    if best == source.declared_depth_scale:
-        return best
-    if len(set(matches) & set(_COMMON_DEPTH_SCALES)) > 1:
-        raise ScenarioError(
-            f"{source.name}: the camera moves too little, or its poses drift too much, to show the "
-            "depth unit; set building.depth_scale to the units per metre "
-            "(1000 for millimetres, 5000 for TUM)"
+    expected = source.declared_depth_scale or TUM_DEPTH_SCALE
+    reason = ""
+    if best != source.declared_depth_scale and len(set(matches) & set(_COMMON_DEPTH_SCALES)) > 1:
+        reason = (
+            "the camera moves too little, or its poses drift too much, to confirm the depth units "
+            "per metre (1000 for millimetres, 5000 for TUM)"
         )
-    if best != (source.declared_depth_scale or _COMMON_DEPTH_SCALES[0]):
-        source.notes.append(
-            f"the frames agree at {best:g} depth units per metre (building.depth_scale)"
-        )
+    elif best != expected:
+        reason = f"the frames contradict the format's {expected:g} depth units per metre"
+    if reason:
+        source.required_keys.append(RequiredKey("depth_scale", best, f"{source.name}: {reason}"))
     return best
 
 

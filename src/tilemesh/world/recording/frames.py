@@ -11,7 +11,7 @@ import weakref
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any, Final, Self, overload
 
 import numpy as np
@@ -24,6 +24,7 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.images import (
     DamagedImageError,
     RgbdImage,
+    remove_body,
     remove_speckles,
     resize_image,
     subsample_depth,
@@ -77,13 +78,15 @@ class ImageCache:
 
 @dataclass(frozen=True)
 class RecordedFrames(Sequence[SensorFrame]):
-    """Frames in order of source and image. Iteration decodes them again, whole and unfiltered."""
+    """Frames in order of source and image. Iteration decodes them again, with their speckles."""
 
     records: NDArray[Any]
     sources: Sequence[FrameSource]
     cache: ImageCache
     range_m: float
     """Depth beyond it reads as free up to it."""
+    bodies: dict[int, RgbdImage | None] = field(default_factory=dict)
+    """By source index: the depth of the camera's carrier, which every loaded image omits."""
 
     def __len__(self) -> int:
         return len(self.records)
@@ -100,7 +103,7 @@ class RecordedFrames(Sequence[SensorFrame]):
         for part in self.split_sources():
             images = _decode_images(part.source, part.records["image_index"])
             for index, future in enumerate(images):
-                yield part._create_frame(index, future.result())
+                yield part._create_frame(index, part._remove_body(index, future.result()))
 
     @property
     def positions(self) -> FloatArray:
@@ -129,14 +132,22 @@ class RecordedFrames(Sequence[SensorFrame]):
             records[name] = value
         return replace(self, records=records)
 
+    def replace_body(self, body: RgbdImage | None) -> Self:
+        """For the frames of one source."""
+        return replace(self, bodies={int(self.records["source_index"][0]): body})
+
     def load_preview_image(self, index: int) -> RgbdImage:
-        return self.cache.load_image(self.records["preview_key"][index])
+        return self._remove_body(index, self.cache.load_image(self.records["preview_key"][index]))
 
     def load_preview(self, index: int, min_side: int = _PREVIEW_SIDE_PX) -> SensorFrame:
         return self._create_frame(index, subsample_depth(self.load_preview_image(index), min_side))
 
     def load_scout_frame(self, index: int) -> SensorFrame:
-        return self._create_frame(index, self.cache.load_image(self.records["scout_key"][index]))
+        image = self.cache.load_image(self.records["scout_key"][index])
+        return self._create_frame(index, self._remove_body(index, image))
+
+    def _remove_body(self, index: int, image: RgbdImage) -> RgbdImage:
+        return remove_body(image, self.bodies.get(int(self.records["source_index"][index])))
 
     def _create_frame(self, index: int, image: RgbdImage) -> SensorFrame:
         height, width = image.depth.shape
@@ -182,7 +193,9 @@ def read_frames(sources: Sequence[FrameSource], sensor: SensorSection) -> Record
 
 
 def concatenate_frames(parts: Sequence[RecordedFrames]) -> RecordedFrames:
-    return replace(parts[0], records=np.concatenate([part.records for part in parts]))
+    records = np.concatenate([part.records for part in parts])
+    bodies = {index: body for part in parts for index, body in part.bodies.items()}
+    return replace(parts[0], records=records, bodies=bodies)
 
 
 def sample_indices(length: int, max_count: int) -> IndexArray:

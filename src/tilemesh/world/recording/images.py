@@ -6,6 +6,7 @@ from typing import IO, Any, Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 from PIL import Image
+from scipy.ndimage import maximum_filter
 
 from tilemesh.graphics.pinhole import Intrinsics, compute_pixel_rays
 from tilemesh.scenario.errors import ScenarioError
@@ -14,6 +15,7 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 GREY: Final = 128
 _MIN_NEIGHBOR_TOLERANCE: Final = 0.03
 _MAX_SURFACE_SLOPE: Final = 3
+_BODY_DEPTH_RATIO: Final = 1.1
 
 
 class DamagedImageError(ScenarioError):
@@ -156,6 +158,17 @@ def _resample_nearest(pixels: NDArray[Any], width: int, height: int) -> NDArray[
     rows = ((np.arange(height) + 0.5) / (height / pixels.shape[0])).astype(int)
     columns = ((np.arange(width) + 0.5) / (width / pixels.shape[1])).astype(int)
     return np.asarray(pixels[np.ix_(rows, columns)])
+
+
+def remove_body(image: RgbdImage, body: RgbdImage | None) -> RgbdImage:
+    """Clear the readings that are at most about as deep as `body`, within a pixel of it."""
+    if body is None:
+        return image
+    (fx, fy, cx, cy), (body_fx, body_fy, body_cx, body_cy) = image.intrinsics, body.intrinsics
+    rows = np.rint((np.arange(image.depth.shape[0]) - cy) / fy * body_fy + body_cy).astype(int)
+    columns = np.rint((np.arange(image.depth.shape[1]) - cx) / fx * body_fx + body_cx).astype(int)
+    limits = maximum_filter(body.depth, 3).take(rows, 0, mode="clip").take(columns, 1, mode="clip")
+    return image._replace(depth=np.where(image.depth < _BODY_DEPTH_RATIO * limits, 0, image.depth))
 
 
 def remove_speckles(image: RgbdImage) -> RgbdImage:

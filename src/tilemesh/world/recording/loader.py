@@ -1,13 +1,13 @@
 """Opens the recordings of a scenario, checks them, and describes their site.
 
-A key of the scenario overrides what a format declares, and both are tested against the frames.
-Every inference is recorded in `Building.notes`; an ambiguous one is an error that names the key.
+Axes and units come from a key of the scenario, or else from the format. Both are tested against the
+frames, and a refusal lists the keys that are needed. `Building.notes` records every fitted value.
 """
 
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Final
+from typing import TYPE_CHECKING
 
 import numpy as np
 from scipy.spatial.transform import Rotation
@@ -19,17 +19,17 @@ from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.coordinates import describe_site_offset, find_site_offset
 from tilemesh.world.recording import survey, tracking
-from tilemesh.world.recording.alignment import align_frames
+from tilemesh.world.recording.alignment import align_frames, pose_as_declared
+from tilemesh.world.recording.body_mask import find_body
 from tilemesh.world.recording.calibration import calibrate_frames
 from tilemesh.world.recording.frames import RecordedFrames, concatenate_frames, read_frames
 from tilemesh.world.recording.orientation import find_rotation_to_z_up
-from tilemesh.world.recording.source import MAX_FRAME_COUNT, FrameSource
+from tilemesh.world.recording.required_keys import RequiredKeysError
+from tilemesh.world.recording.source import MAX_FRAME_COUNT, MIN_FRAME_COUNT, FrameSource
 from tilemesh.world.recording.tum import INDEX_NAMES, TumSource
 
 if TYPE_CHECKING:
     from tilemesh.world.recording.ros.bag import Bag
-
-MIN_FRAME_COUNT: Final = 5
 
 
 def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
@@ -50,7 +50,10 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
         prefix = f"{source.name}: " if len(sources) > 1 else ""
         notes += [prefix + note for note in source.notes]
         warnings += [prefix + warning for warning in source.warnings]
-    rotation, shift = find_rotation_to_z_up(frames, section.up_axis, notes, warnings)
+    required_keys = [key for source in sources for key in source.required_keys]
+    rotation, shift = find_rotation_to_z_up(frames, section, required_keys, warnings)
+    if required_keys:
+        raise RequiredKeysError(required_keys)
     positions = frames.positions @ rotation.T - shift  # The keys still describe the site.
     offset = find_site_offset(positions.min(axis=0))
     frames = frames.replace_fields(
@@ -125,12 +128,19 @@ def _open_sources(
 
 def _verify_frames(frames: RecordedFrames, section: BuildingSection) -> RecordedFrames:
     """Return one source's frames in metres, without those from lost tracking."""
-    source, frames = frames.source, align_frames(frames, section)
+    source, declared = frames.source, pose_as_declared(frames, section)
+    if len(declared) >= MIN_FRAME_COUNT and (section.camera_mount or not source.missing_mount):
+        frames = frames.replace_body(find_body(declared))  # It would disturb the fits.
+    frames = align_frames(frames, section)
     posed_count = len(frames)
     frames = tracking.remove_frozen_frames(frames)
     moving_count = len(frames)
     if moving_count >= MIN_FRAME_COUNT:
-        frames = tracking.remove_misplaced_frames(calibrate_frames(frames, section.depth_scale))
+        frames = calibrate_frames(frames, section.depth_scale)
+        if body := find_body(frames.replace_body(None)):
+            share = np.count_nonzero(body.depth) / body.depth.size
+            source.notes.append(f"{share:.1%} of each image shows the camera's carrier: omitted")
+        frames = tracking.remove_misplaced_frames(frames.replace_body(body))
     image_count = len(source.times_s) - len(source.depth_errors)
     for errors, effect in (
         (source.depth_errors, "depth images are damaged, and are skipped"),

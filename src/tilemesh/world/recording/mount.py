@@ -1,5 +1,6 @@
 """The camera's pose on the tracked body, and its form in `building.camera_mount`."""
 
+import warnings
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -16,10 +17,10 @@ class Mount(NamedTuple):
     rotation: FloatArray = np.eye(3)
     """From the camera's optical axes to the body's."""
 
-    def format_key(self) -> str:
+    def convert_to_key(self) -> tuple[float, ...]:
         rotation = Rotation.from_matrix(self.rotation @ compute_rotation(0).T)
-        values = [*self.position.round(3), *rotation.as_euler("xyz", degrees=True).round(1)]
-        return f"[{', '.join(f'{value + 0:g}' for value in values)}]"
+        with warnings.catch_warnings(action="ignore"):  # At a gimbal lock, any solution will do.
+            return (*self.position.tolist(), *rotation.as_euler("xyz", degrees=True).tolist())
 
 
 def create_mount(key: Sequence[float]) -> Mount:

@@ -11,10 +11,13 @@ from rich.progress import track
 
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.coordinates import Axis
 from tilemesh.world.recording.images import RgbdImage
 from tilemesh.world.recording.mount import Mount
+from tilemesh.world.recording.required_keys import RequiredKey
 from tilemesh.world.recording.trajectory import match_times
 
+MIN_FRAME_COUNT: Final = 5
 MAX_FRAME_COUNT: Final = 100_000
 MAX_LAG_S: Final = 1.0
 """How far from each of `clock_offsets_s` the true offset is searched."""
@@ -37,9 +40,13 @@ class FrameSource(Protocol):
     """Names the transform that `mount` lacks, if any."""
     declared_depth_scale: float | None
     """The depth units per metre that the format specifies."""
-    declared_up_axis: str | None
-    has_level_body: bool
-    """Whether a body frame other than the camera's has its z axis along the world's."""
+    declared_up_axis: Axis
+    is_up_axis_prescribed: bool
+    """Whether the format requires `declared_up_axis`, and is not just usually written with it."""
+    is_mirrored: bool
+    """Whether left-handed poses were made right-handed."""
+    required_keys: list[RequiredKey]
+    """Reading continues with their likely values, so that one refusal lists them all."""
     notes: list[str]
     warnings: list[str]
     depth_errors: dict[float, str]

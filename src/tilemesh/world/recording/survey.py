@@ -12,7 +12,6 @@ from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
 from tilemesh.world.recording.images import compute_points_and_normals
 from tilemesh.world.recording.source import track_progress
-from tilemesh.world.room_heights import MIN_ROOM_HEIGHT_M
 from tilemesh.world.sensor.camera import unproject_frame
 
 MARGIN_M: Final = 0.1
@@ -24,6 +23,7 @@ _MERGE_BATCH_POINTS: Final = 500_000
 _CUBE_M: Final = 0.2
 _MAX_STRAY_CUBES: Final = 25
 _MIN_STOREY_M: Final = 1.2
+_MIN_ROOM_HEIGHT_M: Final = 2.1
 _FLOOR_TOLERANCE_M: Final = 0.15
 _MIN_FLOOR_SHARE: Final = 0.15
 """Of the largest floor's area. Smaller platforms are stair landings or furniture."""
@@ -111,7 +111,7 @@ def _find_surface_indices(
     indices = np.searchsorted(levels_m, positions[:, 2])
     for index in range(len(levels_m), 1, -1):
         lower_m, upper_m = levels_m[index - 2 : index]
-        if upper_m - lower_m < MIN_ROOM_HEIGHT_M:
+        if upper_m - lower_m < _MIN_ROOM_HEIGHT_M:
             is_beside = measure_distances(upper_m) > measure_distances(lower_m) + _CUBE_M
             indices[(indices == index) & is_beside] -= 1
     return indices

@@ -120,6 +120,15 @@ def compose_poses(outer: FloatArray, inner: FloatArray) -> FloatArray:
     return result
 
 
+def mirror_poses(poses: FloatArray, axis_index: int) -> FloatArray:
+    """Negate one axis of the world, and the y axis of the camera."""
+    # A reflection is the negative of a half turn about its normal.
+    outer, inner = (np.tile(np.eye(7)[3 + index], (len(poses), 1)) for index in (axis_index, 1))
+    mirrored = compose_poses(outer, compose_poses(poses, inner))
+    mirrored[:, :3] *= -1
+    return mirrored
+
+
 def _blend_poses(first: FloatArray, second: FloatArray, fractions: FloatArray) -> FloatArray:
     rotations = Rotation.from_quat(first[:, 3:])
     turns = (rotations.inv() * Rotation.from_quat(second[:, 3:])).as_rotvec()

@@ -1,7 +1,9 @@
 """Reads a directory in the layout of the TUM RGB-D benchmark.
 
 `depth.txt` and the optional `rgb.txt` have lines of `timestamp filename`, and `groundtruth.txt`
-has lines of `timestamp tx ty tz qx qy qz qw`. Lines that start with `#` are comments.
+has lines of `timestamp tx ty tz qx qy qz qw`, and maybe further columns. Lines that start with
+`#` are comments. Times are in seconds, and z is up. A negative fy is ICL-NUIM's convention: a
+left-handed world with y up.
 """
 
 import math
@@ -13,10 +15,13 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.graphics.pinhole import Intrinsics
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.scenario.text_files import read_text_file
 from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.recording.clock_steps import Stream, remove_clock_steps
 from tilemesh.world.recording.images import (
     ColorCamera,
     RgbdImage,
@@ -27,27 +32,32 @@ from tilemesh.world.recording.images import (
     scale_intrinsics,
 )
 from tilemesh.world.recording.mount import Mount
+from tilemesh.world.recording.orientation import get_requested_axis
+from tilemesh.world.recording.required_keys import RequiredKey
 from tilemesh.world.recording.source import (
     MAX_FRAME_COUNT,
     ImageDecoder,
     list_clock_offsets,
     match_color_times,
 )
-from tilemesh.world.recording.trajectory import MAX_QUATERNION_NORM_ERROR, interpolate_poses
+from tilemesh.world.recording.trajectory import (
+    MAX_QUATERNION_NORM_ERROR,
+    interpolate_poses,
+    mirror_poses,
+)
 
 INDEX_NAMES: Final = ("depth.txt", "rgb.txt", "groundtruth.txt")
 MAX_INDEX_CHARACTERS: Final = 64 << 20
 _UNITS_PER_SECOND: Final = {"s": 1.0, "ms": 1e3, "us": 1e6, "ns": 1e9}
 _UNIX_TIME_RANGE_S: Final = (1e9, 4e9)
 _MAX_FRAME_INTERVAL_S: Final = 8
-"""Any longer interval is read in the next smaller unit, which allows up to 125 frames a second."""
+"""Any longer interval suggests the next smaller unit, which allows up to 125 frames a second."""
 
 
 class TumSource:
     """A `FrameSource`."""
 
-    declared_up_axis: str | None = None
-    has_level_body = False
+    is_up_axis_prescribed = False
     mount = Mount()
     missing_mount = ""
 
@@ -61,30 +71,31 @@ class TumSource:
         self.warnings: list[str] = []
         self.color_errors: dict[float, str] = {}
         self.depth_errors: dict[float, str] = {}
-        self._intrinsics = section.intrinsics
-        self._color_camera = section.color_intrinsics and ColorCamera(section.color_intrinsics)
-        depth_index, color_index, pose_index = (directory / name for name in INDEX_NAMES)
-        timestamps, self._depth_paths = _read_image_list(depth_index)
-        if not self._depth_paths:
-            raise ScenarioError(f"{depth_index} has no entries")
-        self._time_unit = section.time_unit or _infer_time_unit(timestamps)
-        self.times_s = timestamps / _UNITS_PER_SECOND[self._time_unit]
-        if self._time_unit != (section.time_unit or "s"):
-            self.notes.append(f"the timestamps are in {self._time_unit} (building.time_unit)")
-        self._pose_path, self._samples = pose_index, _read_poses(pose_index)
-        pose_times_s = self._samples[:, 0] = self._convert_to_seconds(self._samples[:, 0])
+        self.required_keys: list[RequiredKey] = []
+        self.is_mirrored = section.intrinsics[1] < 0
+        self.declared_up_axis: Axis = "y" if self.is_mirrored else "z"
+        up_axis = get_requested_axis(section) or self.declared_up_axis
+        self._mirrored_axis_index = 1 if "z" in up_axis else 2
+        if self.is_mirrored:
+            axis = "xyz"[self._mirrored_axis_index]
+            self.notes.append(f"a negative fy means left-handed poses: their {axis} is negated")
+        self._intrinsics = _remove_sign(section.intrinsics)
+        color_intrinsics = section.color_intrinsics
+        self._color_camera = color_intrinsics and ColorCamera(_remove_sign(color_intrinsics))
+        self._read_indexes(directory, section.time_unit)
+        pose_times_s = self._samples[:, 0]
         self.pose_span_s = float(pose_times_s.min()), float(pose_times_s.max())
         self.clock_offsets_s = list_clock_offsets(
             section.time_offset_s, float(pose_times_s.min() - self.times_s[0])
         )
-        self._color_paths = self._match_colors(color_index)
         depth = decode_image(self._depth_paths[0], self._depth_paths[0])
         self.declared_depth_scale = 1.0 if depth.dtype.kind == "f" else None
         if (color_path := next(filter(None, self._color_paths), None)) and not self._color_camera:
             self._check_image_sizes(depth.shape, decode_image(color_path, color_path).shape)
 
     def compute_body_poses(self, times_s: FloatArray) -> FloatArray:
-        return interpolate_poses(self._samples, times_s)
+        poses = interpolate_poses(self._samples, times_s)
+        return mirror_poses(poses, self._mirrored_axis_index) if self.is_mirrored else poses
 
     def describe_missing_poses(self) -> str:
         return (
@@ -104,17 +115,35 @@ class TumSource:
         color = decode_image(color_path, color_path, "RGB") if color_path else None
         return create_rgbd_image(depth, color, self._intrinsics, self._color_camera, depth_path)
 
-    def _match_colors(self, path: Path) -> list[Path | None]:
-        timestamps, paths = _read_image_list(path) if path.exists() else (np.empty(0), [])
-        times_s = self._convert_to_seconds(timestamps) if paths else timestamps
-        indices = match_color_times(self.times_s, times_s, self.notes)
-        return [paths[index] if index >= 0 else None for index in indices]
+    def _read_indexes(self, directory: Path, time_unit: str | None) -> None:
+        depth_index, color_index, pose_index = (directory / name for name in INDEX_NAMES)
+        timestamps, depth_paths = _read_image_list(depth_index)
+        if not depth_paths:
+            raise ScenarioError(f"{depth_index} has no entries")
+        self._time_unit = time_unit or _estimate_time_unit(np.sort(timestamps))
+        if self._time_unit != (time_unit or "s"):
+            reason = f"{depth_index}: the timestamps are too far apart to be in seconds"
+            self.required_keys.append(RequiredKey("time_unit", self._time_unit, reason))
+        self.times_s = timestamps / _UNITS_PER_SECOND[self._time_unit]
+        self._pose_path, self._samples = pose_index, _read_poses(pose_index)
+        self._samples[:, 0] = self._convert_to_seconds(self._samples[:, 0])
+        color_times_s, color_paths = np.empty(0), list[Path]()
+        if color_index.exists():
+            timestamps, color_paths = _read_image_list(color_index)
+            color_times_s = self._convert_to_seconds(timestamps) if color_paths else timestamps
+        streams = self.times_s, self._samples[:, 0], color_times_s
+        self.notes += remove_clock_steps([Stream(times_s) for times_s in streams])
+        order = np.argsort(self.times_s, kind="stable")
+        self.times_s, self._depth_paths = self.times_s[order], [depth_paths[i] for i in order]
+        indices = match_color_times(self.times_s, color_times_s, self.notes)
+        self._color_paths = [color_paths[index] if index >= 0 else None for index in indices]
 
     def _convert_to_seconds(self, timestamps: FloatArray) -> FloatArray:
         """Use the unit with which `timestamps` overlap the depth images' time span best."""
 
         def measure_overlap(times_s: FloatArray) -> float:
-            starts_s, ends_s = (times_s.min(), self.times_s[0]), (times_s.max(), self.times_s[-1])
+            starts_s = times_s.min(), self.times_s.min()
+            ends_s = times_s.max(), self.times_s.max()
             return float(max(0, min(ends_s) - max(starts_s)) / (max(ends_s) - min(starts_s) or 1))
 
         units = [self._time_unit, *_UNITS_PER_SECOND]
@@ -137,7 +166,12 @@ class TumSource:
             self.notes.append("building.intrinsics fit the colour images, and are scaled for depth")
 
 
-def _infer_time_unit(timestamps: FloatArray) -> str:
+def _remove_sign(intrinsics: Intrinsics) -> Intrinsics:
+    fx, fy, cx, cy = intrinsics
+    return fx, abs(fy), cx, cy
+
+
+def _estimate_time_unit(timestamps: FloatArray) -> str:
     """Return the largest unit that gives the ascending `timestamps` a plausible frame rate."""
     interval = np.median(np.diff(timestamps)) if len(timestamps) > 1 else 0
     for unit, units_per_second in _UNITS_PER_SECOND.items():
@@ -179,32 +213,31 @@ def _parse_number(text: str, location: str) -> float:
 
 
 def _read_image_list(path: Path) -> tuple[FloatArray, list[Path]]:
-    """Return ascending timestamps and their image paths."""
-    entries: set[tuple[float, Path]] = set()
+    """Return the timestamps and image paths of the distinct lines, in the file's order."""
+    entries: dict[tuple[float, Path], None] = {}
     for location, timestamp, fields in _read_rows(path, max_splits=1):
         if not fields:
             raise ScenarioError(f"{location}: expected 'timestamp filename', got one field")
-        entries.add((timestamp, path.parent / fields[0].replace("\\", "/")))
+        entries[timestamp, path.parent / fields[0].replace("\\", "/")] = None
         if len(entries) > MAX_FRAME_COUNT:
             raise ScenarioError(f"{path} exceeds the limit of {MAX_FRAME_COUNT:,} images")
-    ordered = sorted(entries)
-    return np.array([entry[0] for entry in ordered]), [entry[1] for entry in ordered]
+    return np.array([entry[0] for entry in entries]), [entry[1] for entry in entries]
 
 
 def _read_poses(path: Path) -> FloatArray:
     """Return (pose_count, 8) rows of a timestamp and a pose."""
     rows = []
     for location, timestamp, fields in _read_rows(path):
-        if len(fields) != 7:
+        if len(fields) < 7:
             raise ScenarioError(
                 f"{location}: expected the 8 numbers 'timestamp tx ty tz qx qy qz qw', "
                 f"got {len(fields) + 1} fields"
             )
-        pose = [_parse_number(field, location) for field in fields]
+        pose = [_parse_number(field, location) for field in fields[:7]]
         norm = math.hypot(*pose[3:])
         if 0 < norm < math.inf and abs(norm - 1) > MAX_QUATERNION_NORM_ERROR:
             raise ScenarioError(f"{location}: the quaternion's norm is {norm:.3g}, expected 1")
-        rows.append([timestamp, *pose])
+        rows.append((timestamp, *pose))
     if not rows:
         raise ScenarioError(f"{path} has no entries")
-    return np.array(rows)
+    return np.array(list(dict.fromkeys(rows)))

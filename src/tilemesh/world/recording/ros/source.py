@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from contextlib import suppress
 from functools import partial
 from itertools import islice
-from typing import Any, Final
+from typing import Any, Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -17,6 +17,8 @@ from tilemesh.graphics.pinhole import Intrinsics
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, convert_to_tuple
 from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.recording.clock_steps import Stream, remove_clock_steps
 from tilemesh.world.recording.images import (
     GREY,
     ColorCamera,
@@ -28,6 +30,7 @@ from tilemesh.world.recording.images import (
 )
 from tilemesh.world.recording.lens import Lens
 from tilemesh.world.recording.mount import Mount
+from tilemesh.world.recording.required_keys import RequiredKey
 from tilemesh.world.recording.ros import image_messages
 from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
 from tilemesh.world.recording.ros.camera_info import CameraInfo, parse_camera_info
@@ -39,15 +42,27 @@ from tilemesh.world.recording.ros.transforms import (
 )
 from tilemesh.world.recording.source import (
     MAX_FRAME_COUNT,
+    MIN_FRAME_COUNT,
     ImageDecoder,
     list_clock_offsets,
     match_color_times,
     track_progress,
 )
+from tilemesh.world.recording.trajectory import measure_roughness
 
 _Z_DOWN_PATTERN: Final = re.compile(r"(\b|_)(ned|frd)$|(NED|FRD)$")
 _MAX_DAMAGED_START_COUNT: Final = 30
 """Of a topic's first images. Beyond it, the topic's format is taken to be unreadable."""
+
+
+class _Images(NamedTuple):
+    """Those of one topic that have one `frame_id`."""
+
+    first_message: Any
+    times_s: FloatArray
+    log_times_s: FloatArray
+    ordinals: FloatArray
+    topic_indices: FloatArray
 
 
 class BagIndex:
@@ -55,24 +70,35 @@ class BagIndex:
 
     def __init__(self, bag: Bag, image_topics: set[str], section: BuildingSection) -> None:
         self.tree = TransformTree(bag, section)
-        self.times_s: dict[str, list[tuple[float, float]]] = defaultdict(list)
-        """By image topic: each image's timestamp and log time."""
         self.infos: dict[str, dict[str, list[tuple[float, CameraInfo]]]] = defaultdict(dict)
         """By topic and frame: each change of the calibration, with its timestamp."""
         info_topics = bag.list_topics("CameraInfo")
         topics = {*image_topics, *info_topics, *bag.list_topics(*TF_TYPES, *POSE_TYPES)}
-        for topic, log_time_s, message in track_progress(
-            bag.read_messages(topics), "Indexing the bag", bag.count_messages(topics)
+        tables: dict[tuple[str, str], tuple[Any, list[tuple[float, ...]]]] = {}
+        image_counts: Counter[str] = Counter()
+        for ordinal, (topic, log_time_s, message) in enumerate(
+            track_progress(
+                bag.read_messages(topics), "Indexing the bag", bag.count_messages(topics)
+            )
         ):
             if topic in image_topics:
-                self.times_s[topic].append((get_stamp(message, log_time_s), log_time_s))
+                row = get_stamp(message, log_time_s), log_time_s, ordinal, image_counts[topic]
+                tables.setdefault((topic, get_frame_id(message)), (message, []))[1].append(row)
+                image_counts[topic] += 1
             elif topic in info_topics:
                 info = parse_camera_info(message)
                 changes = self.infos[topic].setdefault(get_frame_id(message), [])
                 if not changes or changes[-1][1] != info:
                     changes.append((get_stamp(message, log_time_s), info))
             else:
-                self.tree.add_message(topic, log_time_s, message)
+                self.tree.add_message(topic, log_time_s, ordinal, message)
+        self.images: dict[str, dict[str, _Images]] = defaultdict(dict)
+        """By topic and frame."""
+        streams = self.tree.list_streams()
+        for (topic, frame), (message, rows) in tables.items():
+            self.images[topic][frame] = images = _Images(message, *np.array(rows).T)
+            streams.append(Stream(images.times_s, images.ordinals))
+        self.notes = remove_clock_steps(streams)
 
     def find_lens(
         self, info_topic: str, image_topic: str, frame: str, time_s: float, shape: tuple[int, ...]
@@ -87,7 +113,7 @@ class BagIndex:
 
 
 class BagCamera:
-    """A depth topic, and the colour and `camera_info` topics that belong to it."""
+    """The camera of a depth topic's `first_images`, with its colour and `camera_info` topics."""
 
     def __init__(
         self, bag: Bag, depth_topic: str, first_images: dict[str, Any], section: BuildingSection
@@ -162,16 +188,22 @@ class BagCamera:
 class BagSource:
     """A `FrameSource`. REP 118 specifies its depth units, and REP 103 that z is up."""
 
+    is_up_axis_prescribed = True
+    is_mirrored = False
+
     def __init__(self, camera: BagCamera, index: BagIndex, section: BuildingSection) -> None:
         self._camera, self._index, self._section = camera, index, section
-        self.name = f"{camera.bag.path} ({camera.depth_topic})"
+        frame = get_frame_id(camera.first_images[camera.depth_topic])
+        by_frame = index.images[camera.depth_topic]
+        self.name = f"{camera.bag.path} ({camera.depth_topic}{f', {frame}' * (len(by_frame) > 1)})"
+        self.required_keys: list[RequiredKey] = []
         self.warnings: list[str] = []
         self.depth_errors: dict[float, str] = {}
         self.color_errors: dict[float, str] = {}
-        self.times_s, log_times_s = np.array(index.times_s[camera.depth_topic]).T
+        _, self.times_s, log_times_s, _, topic_indices = by_frame[frame]
+        self._depth_indices = topic_indices.astype(np.int64)
         depth_scale = 1.0 if camera.first_depth.dtype.kind == "f" else 1000.0
         self.declared_depth_scale: float | None = depth_scale
-        frame = get_frame_id(camera.first_images[camera.depth_topic])
         info_frames = index.infos.get(camera.depth_info_topic or "", {}).keys()
         info_namespace = (camera.depth_info_topic or "").rpartition("/")[0]
         image_frames = {
@@ -193,23 +225,26 @@ class BagSource:
             raise ScenarioError(f"{self.name}: a static transform above {frame} is not finite")
         self.mount = Mount(mount[:3], Rotation.from_quat(mount[3:]).as_matrix())
         is_z_down = _Z_DOWN_PATTERN.search(transforms[-1].parent)
-        self.declared_up_axis: str | None = "-z" if is_z_down else "z"
+        self.declared_up_axis: Axis = "-z" if is_z_down else "z"
         self.notes = [
             f"using depth {camera.depth_topic}, colour {camera.color_topic or 'none'}, and the "
-            f"poses of {transforms[0].child or frame} in {transforms[-1].parent}"
+            f"poses of {transforms[0].child or frame} in {transforms[-1].parent}",
+            *index.notes,
         ]
         self._chain = PoseChain(transforms, self.times_s)
         tracker = self._chain.tracker
-        has_body = tracker is not transforms[0] or np.trace(self.mount.rotation) < 2.5
-        self.has_level_body = bool(has_body and self._chain.is_tracker_level())
         self.pose_span_s = float(tracker.samples[:, 0].min()), float(tracker.samples[:, 0].max())
         if tracker.is_constant:
             self.pose_span_s = -np.inf, np.inf
         # The recorder's clock relates those of the camera and the tracker.
         offset_s = np.median(log_times_s - self.times_s) - np.median(tracker.latencies_s)
         self.clock_offsets_s = list_clock_offsets(section.time_offset_s, float(offset_s))
-        color_times_s = np.array([item[0] for item in index.times_s[camera.color_topic or ""]])
-        self._color_indices = match_color_times(self.times_s, color_times_s, self.notes)
+        color_times_s = color_indices = np.empty(0)
+        if topic := camera.color_topic:
+            colors = index.images[topic][get_frame_id(camera.first_images[topic])]
+            color_times_s, color_indices = colors.times_s, colors.topic_indices
+        matches = match_color_times(self.times_s, color_times_s, self.notes)
+        self._color_indices = np.append(color_indices, -1).astype(np.int64)[matches]
         self._color_pose = self._find_color_pose(section.depth_scale or depth_scale)
 
     def compute_body_poses(self, times_s: FloatArray) -> FloatArray:
@@ -226,7 +261,7 @@ class BagSource:
         )
 
     def read_images(self, indices: IndexArray) -> Iterator[ImageDecoder]:
-        depths = self._read_messages(self._camera.depth_topic, indices)
+        depths = self._read_messages(self._camera.depth_topic, self._depth_indices[indices])
         colors = self._read_messages(self._camera.color_topic or "", self._color_indices[indices])
         for arguments in zip(self.times_s[indices], depths, colors, strict=True):
             yield partial(self._decode_images, *arguments)
@@ -300,6 +335,8 @@ class BagSource:
 
 def open_bag_sources(bag: Bag, section: BuildingSection) -> list[BagSource]:
     """Select the topics, then read all timestamps and poses in one pass."""
+    if any(item and item[1] < 0 for item in (section.intrinsics, section.color_intrinsics)):
+        raise ScenarioError(f"{bag.path}: fy in building.intrinsics must be positive for a bag")
     first_images = bag.read_first_messages("Image", "CompressedImage")
     depth_topics = _select_depth_topics(bag, first_images, section)
     if bag.count_messages(depth_topics) > MAX_FRAME_COUNT:
@@ -307,7 +344,33 @@ def open_bag_sources(bag: Bag, section: BuildingSection) -> list[BagSource]:
     cameras = [BagCamera(bag, topic, first_images, section) for topic in depth_topics]
     image_topics = {*depth_topics, *filter(None, (camera.color_topic for camera in cameras))}
     index = BagIndex(bag, image_topics, section)
-    return [BagSource(camera, index, section) for camera in cameras]
+    return [source for camera in cameras for source in _split_frames(camera, index, section)]
+
+
+def _split_frames(camera: BagCamera, index: BagIndex, section: BuildingSection) -> list[BagSource]:
+    """Return a source for each `frame_id` of the depth topic: cameras may share a topic."""
+    topic, tree = camera.depth_topic, index.tree.select_robot(camera.depth_topic)
+    counts = {frame: len(images.times_s) for frame, images in index.images[topic].items()}
+    frames = [name for name in counts if counts[name] >= min(MIN_FRAME_COUNT, max(counts.values()))]
+
+    def measure_distance(first_frame: str, second_frame: str) -> tuple[bool, bool, float]:
+        (root, pose), (other_root, other_pose) = map(tree.find_mount, (first_frame, second_frame))
+        distance = measure_roughness(np.array([pose, other_pose]))
+        return first_frame != second_frame, root != other_root, distance
+
+    sources = []
+    for frame in frames:
+        first_images = camera.first_images | {topic: index.images[topic][frame].first_message}
+        if camera.color_topic:
+            colors = index.images[camera.color_topic]
+            color_frame = min(colors, key=partial(measure_distance, frame))
+            first_images[camera.color_topic] = colors[color_frame].first_message
+        sources.append(
+            BagSource(BagCamera(camera.bag, topic, first_images, section), index, section)
+        )
+    for frame in sorted(counts.keys() - frames):
+        sources[0].warnings.append(f"{counts[frame]} images of the frame {frame!r} are skipped.")
+    return sources
 
 
 def _select_depth_topics(

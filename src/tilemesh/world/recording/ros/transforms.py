@@ -13,6 +13,7 @@ from scipy.spatial.transform import Rotation
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.world.arrays import FloatArray
+from tilemesh.world.recording.clock_steps import Stream
 from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
 from tilemesh.world.recording.trajectory import (
     IDENTITY_POSE,
@@ -34,7 +35,8 @@ _BASE_FRAME_SUFFIXES: Final = ("base_link", "base_footprint")
 _MAX_JOINT_DEVIATION_M: Final = 0.01
 """The standard deviation of a joint's positions from a straight line."""
 _EARTH_RADII_M: Final = (6.35e6, 6.39e6)
-_MIN_LEVEL_COSINE: Final = 0.8
+_ROW_LENGTH: Final = 10
+"""A timestamp, a pose, the log time and the message's ordinal."""
 
 
 class Transform(NamedTuple):
@@ -74,13 +76,6 @@ class PoseChain:
     def compute_poses(self, times_s: FloatArray) -> FloatArray:
         return self._compose_poses(times_s, self._is_stepwise)
 
-    def is_tracker_level(self) -> bool:
-        """Return whether the z axis of the tracker's child is usually along the world's."""
-        index = [item is self.tracker for item in self._transforms].index(True)
-        times_s = self.tracker.samples[:, 0]
-        poses = PoseChain(self._transforms[index:], times_s).compute_poses(times_s)
-        return _measure_z_alignment(poses) > _MIN_LEVEL_COSINE
-
     def _compose_poses(self, times_s: FloatArray, is_stepwise: bool) -> FloatArray:
         poses = np.tile(IDENTITY_POSE, (len(times_s), 1))
         for transform in self._transforms:
@@ -108,7 +103,7 @@ class TransformTree:
         self._tf_samples = copy.copy(self._samples)
         """By the tf topic's namespace, parent and child."""
 
-    def add_message(self, topic: str, log_time_s: float, message: Any) -> None:
+    def add_message(self, topic: str, log_time_s: float, ordinal: int, message: Any) -> None:
         is_tf = hasattr(message, "transforms")
         table, key = (self._tf_samples, _get_namespace(topic)) if is_tf else (self._samples, topic)
         for item in message.transforms if is_tf else [message]:
@@ -116,7 +111,13 @@ class TransformTree:
             samples = table[key, get_frame_id(item), child]
             if topic.endswith("tf_static"):
                 del samples[:]  # The last static transform holds at all times.
-            samples.extend((get_stamp(item, log_time_s), *_get_pose(item), log_time_s))
+            samples.extend((get_stamp(item, log_time_s), *_get_pose(item), log_time_s, ordinal))
+
+    def list_streams(self) -> list[Stream]:
+        """Return writable views of the samples' timestamps."""
+        tables = *self._samples.values(), *self._tf_samples.values()
+        rows = [np.frombuffer(samples).reshape(-1, _ROW_LENGTH) for samples in tables]
+        return [Stream(item[:, 0], item[:, -1]) for item in rows]
 
     def select_robot(self, depth_topic: str) -> "TransformTree":
         """Return the tree without the tf of other namespaces that use the same frame names."""
@@ -340,7 +341,7 @@ class TransformTree:
 
 
 def _create_transform(parent: str, child: str, samples: "array[float]") -> Transform:
-    rows = np.frombuffer(samples).reshape(-1, 9)
+    rows = np.frombuffer(samples).reshape(-1, _ROW_LENGTH)
     return Transform(parent, child, rows[:, :8], rows[:, 8] - rows[:, 0])
 
 
@@ -380,13 +381,6 @@ def _is_geocentric(transform: Transform) -> bool:
     is_on_surface = _EARTH_RADII_M[0] < np.linalg.norm(position) < _EARTH_RADII_M[1]
     is_named = transform.parent.lower() in ("earth", "ecef")
     return bool(is_on_surface and (is_named or abs(position[2]) > 10_000))
-
-
-def _measure_z_alignment(poses: FloatArray) -> float:
-    """Return the median absolute cosine between the z axes of the known poses and their parent."""
-    quaternions = poses[np.isfinite(poses).all(axis=1), 3:]
-    cosines = 1 - 2 * np.square(quaternions[:, :2]).sum(axis=1)
-    return float(np.median(np.abs(cosines))) if len(cosines) else 0.0
 
 
 def _invert_transform(transform: Transform) -> Transform:
