@@ -148,6 +148,7 @@ class FakePlatform:
         self.disk = disk
         self.random = random.Random(seed)
         self.boot_id = self.random.getrandbits(32)
+        self.is_launch_boot, self.waited_s = False, 0.0
 
     def charge_operations(self, operation_count):
         pass

@@ -107,6 +107,7 @@ class Cluster:
         for node_id in self.plan.replica_ids:
             self.start_holder(node_id, self.create_database())
         self.tablets = [Tablet(self, node_id, _MemoryFile()) for node_id in TABLET_IDS]
+        self.tablets[0].client.record_launch(self.now)
 
     @staticmethod
     def create_database(original=None):
@@ -250,7 +251,7 @@ class _Workload:
             for part in ("wipe", "tablet", "partition"):
                 self.inject_fault(part)
         elif kind in ("crash", "wipe", "rollback", "destroy"):
-            for node_id in generator.sample(members, generator.randint(1, 3)):
+            for node_id in generator.sample(members, min(len(members), generator.randint(1, 3))):
                 self._fail_holder(node_id, kind)
         elif kind == "tablet":
             index = generator.randrange(len(cluster.tablets))

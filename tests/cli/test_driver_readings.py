@@ -95,5 +95,5 @@ def test_tablet_that_restarts_with_an_earlier_clock_continues_its_time(directory
     if not has_telemetry:
         directory.get_telemetry_path("tablet").unlink()
     record_count = len(list(directory.read_telemetry("tablet")))
-    run_node(directory.path, "tablet", ScriptedDriver(t=-50.0))
+    run_node(directory.path, "tablet", ScriptedDriver(t=-50.0), launch="resume")
     assert list(directory.read_telemetry("tablet"))[record_count].t >= stored_s > 5

@@ -194,6 +194,8 @@ def test_reply_from_before_a_holders_installation_completes_no_read():
     cluster.restart_tablet(0)
     cluster.isolated_ids = {*get_members(cluster), 2000}
     reader, members = cluster.tablets[0].client, (8, 9, 10)
+    for node_id in members:
+        cluster.holders[node_id]._is_verified = True  # As after an earlier configuration.
     reader._selected_ids = members
     cluster.run_for(2)
     announcement = HolderAnnouncement((Configuration(1, members),))

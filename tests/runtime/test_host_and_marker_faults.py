@@ -58,7 +58,7 @@ def test_tablet_runs_to_the_end_after_its_reset_clock_is_corrected(directory):  
 
     with pytest.raises(KeyboardInterrupt):
         run_node(directory.path, "tablet", CrashingDriver())
-    run_node(directory.path, "tablet", driver := ResetClockDriver(t=6.5))
+    run_node(directory.path, "tablet", driver := ResetClockDriver(t=6.5), launch="resume")
     assert driver.t >= 10
 
 
@@ -138,6 +138,6 @@ def test_pause_counts_as_mission_time_after_a_restart_with_a_reset_clock(directo
 
     with pytest.raises(KeyboardInterrupt):
         run_node(directory.path, "tablet", CrashingDriver())
-    run_node(directory.path, "tablet", driver := PausedDriver())
+    run_node(directory.path, "tablet", driver := PausedDriver(), launch="resume")
     last_record = directory.read_final_telemetry("tablet")[-1]
     assert last_record.t - driver.t > 3  # The first boot's last record was at 4 s.

@@ -46,7 +46,7 @@ def test_no_answer_has_a_lower_version_after_a_restart(start_swarm, tmp_path, fa
     assert np.greater_equal(read_status(swarm)["tile_versions"], versions).all()
 
 
-def test_tablet_that_restarts_out_of_range_trusts_no_tile_and_then_serves_its_map(start_swarm):
+def test_tablet_that_restarts_out_of_range_trusts_no_tile_and_serves_on_request(start_swarm):
     swarm = start_swarm("duration_s=90")
     swarm.run_for(30)
     versions = read_status(swarm)["tile_versions"]
@@ -55,7 +55,8 @@ def test_tablet_that_restarts_out_of_range_trusts_no_tile_and_then_serves_its_ma
     swarm.run_for(2)
     assert not list_trusted_tiles(swarm)
     swarm.run_for(19)
-    assert send_request(swarm, "status").json()["tile_versions"] == versions
+    assert send_request(swarm, "status").status_code == 503
+    assert read_status(swarm)["tile_versions"] == versions
 
 
 def test_no_version_falls_after_a_wipe_out_of_range(start_swarm):

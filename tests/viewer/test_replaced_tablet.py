@@ -35,7 +35,9 @@ def test_only_the_launch_disk_at_the_launch_is_a_first_boot(tmp_path, has_launch
         shutil.rmtree(directory)
         directory.mkdir()
     with closing(open_node_disk(mission.directory, plan, TABLET_ID, use_fsync=False)) as disk:
-        tablet = Tablet(plan, NodePlatform("tablet", "seed", disk, plan.entrance, 0.0), 0.0)
+        platform = NodePlatform("tablet", "seed", disk, plan.entrance, 0.0)
+        platform.is_launch_boot = True
+        tablet = Tablet(plan, platform, 0.0)
         stop_viewer = create_viewer_hook(create_endpoint("127.0.0.1", 0))(
             tablet, directory, get_time
         )

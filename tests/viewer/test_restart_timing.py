@@ -22,8 +22,9 @@ from tilemesh.runtime.options import DEFAULT_OPTIONS
 def start_tablet(tmp_path):
     """Returns a function that boots the tablet on one disk, and returns it and its database."""
 
-    def create_tablet(now):
+    def create_tablet(now, is_launch_boot=False):
         platform = NodePlatform("tablet", f"seed {now}", disk, plan.entrance, 0.0)
+        platform.is_launch_boot = is_launch_boot
         return Tablet(plan, platform, now), disk.database
 
     world = build_small_world()
@@ -36,7 +37,7 @@ def start_tablet(tmp_path):
 
 @pytest.mark.parametrize("boot_s", [100.0, 20.0], ids=["correct_clock", "slow_clock"])
 def test_skip_to_the_mission_time_does_not_end_the_resync(start_tablet, boot_s):
-    tablet, _ = start_tablet(0.0)
+    tablet, _ = start_tablet(0.0, is_launch_boot=True)
     for now in range(21):
         tablet.poll(float(now))
     tablet, database = start_tablet(boot_s)
@@ -47,7 +48,7 @@ def test_skip_to_the_mission_time_does_not_end_the_resync(start_tablet, boot_s):
 
 @pytest.mark.parametrize("pause_s", [3, 45])
 def test_long_pause_begins_a_resync_since_another_host_may_have_served(start_tablet, pause_s):
-    tablet, database = start_tablet(0.0)
+    tablet, database = start_tablet(0.0, is_launch_boot=True)
     for now in (*range(26), 25 + pause_s):
         tablet.poll(float(now))
     status = TabletStore(database).read_status()
@@ -56,16 +57,14 @@ def test_long_pause_begins_a_resync_since_another_host_may_have_served(start_tab
     assert tablet.operator_state.is_fetching == (pause_s > 5)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a clock that resumes from an old disk hides its age"
-)
-def test_disk_with_a_reset_clock_is_not_taken_for_the_last_one(start_tablet):
-    tablet, _ = start_tablet(0.0)
-    for now in range(21):
+@pytest.mark.parametrize(("flown_s", "boot_s"), [(20, 20.0), (20, 21.0), (2, 2.0), (-1, 0.0)])
+def test_disk_with_a_reset_clock_is_not_taken_for_the_last_one(start_tablet, flown_s, boot_s):
+    tablet, _ = start_tablet(0.0, is_launch_boot=True)
+    for now in range(flown_s + 1):
         tablet.poll(float(now))
-    tablet, database = start_tablet(20.0)  # A reset clock resumes from the disk's last time.
-    for now in range(21, 45):
-        tablet.poll(float(now))
+    tablet, database = start_tablet(boot_s)  # A reset clock resumes from the disk's last time.
+    for second in range(1, 25):
+        tablet.poll(boot_s + second)
     assert TabletStore(database).read_status().unverified_tiles
 
 

@@ -31,7 +31,8 @@ class CorrectedPlatform:
         """`flown_s` is the time from the launch to this boot."""
         self._platform, self._plan = platform, plan
         state, position = platform.get_flight_state(), platform.get_position()
-        self._is_launch = state.phase is FlightPhase.WAITING or flown_s <= _MAX_LAUNCH_FLOWN_S
+        has_run_since_launch = flown_s - platform.waited_s <= _MAX_LAUNCH_FLOWN_S
+        self._is_launch = state.phase is FlightPhase.WAITING or has_run_since_launch
         self._start_position = position
         """The odometry's at the boot, and then on the ground until the first frame."""
         is_flying = state.phase is FlightPhase.FLYING
@@ -51,6 +52,7 @@ class CorrectedPlatform:
         self.localizer: Localizer | None = None
         """Exists from the first sensor frame on."""
         self.random, self.boot_id = platform.random, platform.boot_id
+        self.is_launch_boot, self.waited_s = platform.is_launch_boot, platform.waited_s
         self.tune_radio, self.reset_radio_peer = platform.tune_radio, platform.reset_radio_peer
         self.charge_operations = platform.charge_operations
         self.record_event = platform.record_event

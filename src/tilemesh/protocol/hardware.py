@@ -1,7 +1,8 @@
 """The interfaces between flight software and a driver, where real hardware would attach.
 
 Node code is sans-IO. A driver calls one `Node` method at a time and passes the node's clock
-as `now`, in mission seconds. Clocks may be skewed; no promise depends on them.
+as `now`, in mission seconds. The driver keeps it on the launch's time. A skew would misorder
+evidence, but no promise of replication depends on it.
 """
 
 import math
@@ -133,6 +134,14 @@ class Platform(Protocol):
     @property
     def boot_id(self) -> int:
         """A random 32-bit integer that changes at each start."""
+
+    @property
+    def is_launch_boot(self) -> bool:
+        """Whether this boot of a tablet started the launch, so that it has no predecessor."""
+
+    @property
+    def waited_s(self) -> float:
+        """How long the driver, and so its odometry, had been running before this boot."""
 
     def get_position(self) -> Vector:
         """Return the estimated position, in the coordinates of the node's sensor frames."""

@@ -12,6 +12,8 @@ import msgspec
 
 from tilemesh.protocol.geometry import TileGrid, Vector
 
+PLANNED_LAUNCH_ID: Final = 0
+"""Of the one launch that `run`, `simulate` and `node` fly with a plan."""
 TABLET_ID: Final = 0
 FRAME_OVERHEAD_BYTES: Final = 16
 """Air time that every frame costs in addition to its length."""
@@ -90,15 +92,27 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Of the weights that every host must have. Only `tilemesh plan` sets it."""
     duration_s: float | None = None
     """The mission time at which the sensors stop. A node takes it from its scenario."""
+    launch_id: int = PLANNED_LAUNCH_ID
+    """Tells apart the flights with one `key`. A tablet on the hardware API draws it."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""
         return self.node_hosts[node_id] if self.node_hosts else node_id
 
     @property
-    def mission_id(self) -> str:
-        """Tells the data of different missions apart, without revealing `key`."""
+    def site_id(self) -> str:
+        """Is equal for all launches of this plan, and does not reveal `key`."""
         return hashlib.blake2s(self.key, digest_size=8, person=b"mission").hexdigest()
+
+    @property
+    def mission_id(self) -> str:
+        """Names the site and the launch. For the planned launch, it is `site_id`."""
+        return self.derive_key(b"mission", 8).hex()
+
+    def derive_key(self, purpose: bytes, size: int = 32) -> bytes:
+        """Return a value that only this launch of this site has."""
+        salt = self.launch_id.to_bytes(8)
+        return hashlib.blake2s(self.key, digest_size=size, salt=salt, person=purpose).digest()
 
     @property
     def tablet_ids(self) -> Sequence[int]:

@@ -91,6 +91,7 @@ class NodeHost:
             name, seed, disk, carrier, self._operation_time_s, plan.mission_id
         )
         self._platform.now = now
+        self._platform.is_launch_boot = role == "tablet" and now == 0  # It awaited the launch.
         self._close_hook: Callable[[bool], None] | None = None
         self._get_time: Callable[[], float] | None = None
         self._has_node = False

@@ -35,7 +35,7 @@ _logger = logging.getLogger(__name__)
 
 
 def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple[int, ...]) -> None:
-    """Stamp the nodes' directories with the mission id, or raise `ScenarioError`.
+    """Stamp the nodes' directories with the site id, or raise `ScenarioError`.
 
     A failing disk is no reason to refuse, since its node tries again by itself.
     """
@@ -64,7 +64,7 @@ def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple
         for path in sorted(directories):
             _check_permission(path)
             path.mkdir(parents=True, exist_ok=True)
-            (path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").touch()
+            (path / f"{MISSION_STAMP_PREFIX}{plan.site_id}").touch()
             sync_path(path)
         for name in map(plan.get_node_name, node_ids):
             directory.get_node_stamp_path(plan, name).touch()

@@ -31,6 +31,7 @@ class NodePlatform:
         """`carrier` is the node's drone, or the position of a node that has none."""
         self.random = random.Random(seed)
         self.boot_id = self.random.getrandbits(32)
+        self.is_launch_boot, self.waited_s = False, 0.0
         self.now = 0.0
         """The mission time at which the current call started."""
         self.operation_count = 0

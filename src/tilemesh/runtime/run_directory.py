@@ -27,7 +27,7 @@ from tilemesh.scenario.schema import Scenario
 
 DATABASE_NAME: Final = "node.sqlite"
 MISSION_STAMP_PREFIX: Final = "mission-"
-"""With the mission id, the name of an empty file in each directory that a planned node writes to.
+"""With the site id, the name of an empty file in each directory that a planned node writes to.
 
 A plan that is copied over the directory replaces the databases, but leaves these files.
 """
@@ -144,17 +144,17 @@ class RunDirectory:
 
     def stamp_plan(self, plan: MissionPlan) -> None:
         """Record that each node of `plan` stamps a directory before it writes to it."""
-        (self.path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").touch()
+        (self.path / f"{MISSION_STAMP_PREFIX}{plan.site_id}").touch()
 
     def has_stamped_plan(self, plan: MissionPlan) -> bool:
-        return (self.path / f"{MISSION_STAMP_PREFIX}{plan.mission_id}").exists()
+        return (self.path / f"{MISSION_STAMP_PREFIX}{plan.site_id}").exists()
 
     def get_node_stamp_path(self, plan: MissionPlan, name: str) -> Path:
         """An empty file that precedes the node's first record, and is locked while it runs."""
-        return self.path / "telemetry" / f"{MISSION_STAMP_PREFIX}{plan.mission_id}-{name}"
+        return self.path / "telemetry" / f"{MISSION_STAMP_PREFIX}{plan.site_id}-{name}"
 
     def _find_foreign_files(self, plan: MissionPlan) -> Iterator[Path]:
-        own_stamp = f"{MISSION_STAMP_PREFIX}{plan.mission_id}"
+        own_stamp = f"{MISSION_STAMP_PREFIX}{plan.site_id}"
         for pattern in ("history", "telemetry", "flights", "results", "nodes/*"):
             stamps = self.path.glob(f"{pattern}/{MISSION_STAMP_PREFIX}*")
             yield from (stamp for stamp in stamps if not stamp.name.startswith(own_stamp))

@@ -1,6 +1,5 @@
 """The bounded set of one node's links, and the dispatch of received frames to them."""
 
-import hashlib
 import heapq
 import math
 from typing import Any, Final
@@ -39,7 +38,7 @@ class LinkTable:
         self.links: dict[int, Link] = {}
         self.context = LinkContext(
             node_id=node_id,
-            key=hashlib.blake2s(plan.key, person=b"tilemesh").digest(),
+            key=plan.derive_key(b"tilemesh"),
             frame_bytes=frame_bytes,
             bytes_per_s=plan.radio.bytes_per_s,
             plan=plan,

@@ -37,10 +37,8 @@ from tilemesh.replication.witness import WitnessService
 _TICK_S: Final = 0.25
 _STATUS_INTERVAL_S: Final = 1.0
 _LOAD_INTERVAL_S: Final = 1.0
-_MIN_RESTART_S: Final = 5.0
-"""A later boot with an empty disk may follow a wipe, and a longer pause another host's service."""
-MAX_STATUS_AGE_S: Final = _STATUS_INTERVAL_S + 2 * _TICK_S
-"""A disk whose last status is older at a restart may have been replaced by an earlier copy."""
+_MAX_PAUSE_S: Final = 5.0
+"""During a longer pause, another host may have served as this tablet."""
 _DRAINED_AFTER_S: Final = 15.0
 
 
@@ -78,7 +76,6 @@ class Tablet(MeshNode):
         self.operator_state = OperatorState(context, now)
         self._tick_s = self._status_s = self._view_s = now
         self._view_bytes = 0
-        self._may_have_old_disk = False
         self._restarted_at: float | None = None
         if self._store.is_loaded:  # Otherwise the node only reports that failure, and retries.
             self._start_services(now)
@@ -97,7 +94,10 @@ class Tablet(MeshNode):
         self._contacts = ContactTable(plan, stored_status)
         self._poses = PoseTable(plan, stored_status)
         self._changes.add_cells(stored_status.changed_cells if stored_status else {})
-        if stored_status is not None or now > _MIN_RESTART_S or not self._store.has_votes:
+        has_unused_disk = stored_status is None and self._store.has_votes
+        if self._platform.is_launch_boot and has_unused_disk:
+            self.operator_state.client.record_launch(now)
+        else:
             self._start_resync(now)
 
     def _start_resync(self, now: float) -> None:
@@ -105,10 +105,6 @@ class Tablet(MeshNode):
         self._feed.start_resync(now)
         self._restarted_at = now
         self.operator_state.start_resync(now)
-        status = self._store.status
-        self._may_have_old_disk |= (
-            status is None or now - status.t > MAX_STATUS_AGE_S or bool(status.unverified_tiles)
-        )
         self._store_status(now)
         self._store.sync()
 
@@ -163,8 +159,7 @@ class Tablet(MeshNode):
             if self._store.is_loaded:
                 self._start_services(now)
             return
-        # It has learned the mission time, or was paused while another host may have replaced it.
-        if now - self._tick_s > _MIN_RESTART_S:
+        if now - self._tick_s > _MAX_PAUSE_S:
             self._start_resync(now)
         self._tick_s = now + _TICK_S
         self._store_blank_views(now)
@@ -205,8 +200,7 @@ class Tablet(MeshNode):
 
     def _exchange_registers(self, now: float) -> None:
         """Back up what only the tablet knows, and take what a lost disk knew."""
-        state, times = self.operator_state, self._times
-        times.record_clock_lead(state.exchange_clock_lead(times.clock_lead_s))
+        state = self.operator_state
         self._changes.read_registers(state.client.registers)
         if state.has_read_all:  # Otherwise it would repeat what the holders have.
             self._changes.write_registers(state.client.registers, state.writer)
@@ -233,7 +227,7 @@ class Tablet(MeshNode):
         for view, metadata in zip(batch.views, batch.metadata, strict=False):
             if self._get_version(view.tile) == view.version:
                 self._restorer.record_observation_time(view.tile, metadata.evidence_at or now)
-                self._times.record_evidence_time(now, view.tile, metadata.evidence_at)
+                self._times.record_evidence_time(view.tile, metadata.evidence_at)
                 self._times.record_observation(now, view.tile, metadata.observed_at)
             if self._poses.record_radius(view.tile, metadata.radius_code):
                 self._status_s = now  # The radius is committed together with its view.
@@ -315,9 +309,8 @@ class Tablet(MeshNode):
                 marker_deadline_s=math.inf if self.operator_state.is_fetching else 0.0,
                 markers_read_at=self.operator_state.stored_read_at,
                 marker_recovery_id=self.operator_state.client.recovery_id,
-                unverified_tiles=self._list_unverified_tiles() if self._may_have_old_disk else [],
+                unverified_tiles=self._list_unverified_tiles(),
                 changed_cells=self._changes.changed_cells,
-                clock_lead_s=self._times.clock_lead_s,
                 shard_synced_s=[feed.synced_at if feed else None for feed in shards],
                 withheld_shards=[
                     n for n, f in feeds.items() if f.status and f.status.is_withholding

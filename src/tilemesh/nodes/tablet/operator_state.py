@@ -9,11 +9,10 @@ from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.registers.client import RegisterClient
 from tilemesh.replication.registers.membership import Candidate
 from tilemesh.replication.registers.messages import LEASE_S, RegisterRequest
-from tilemesh.replication.registers.writes import Namespace, Write, Writer, is_operator_state
+from tilemesh.replication.registers.writes import Write, Writer, is_operator_state
 
 _FLIGHT_COST: Final = 3.0
 """In hops. A flying replica will soon be elsewhere."""
-_CLOCK_LEAD_KEY: Final = Namespace.CLOCK_LEAD.create_key()
 
 
 class OperatorState:
@@ -65,15 +64,6 @@ class OperatorState:
             "holder_ids": list(self.client.configurations[-1].members),
             "awaited_holder_ids": [] if self.has_read_all else self.client.list_silent_members(now),
         }
-
-    def exchange_clock_lead(self, lead_s: int) -> int:
-        """Store `lead_s` if it is the highest so far, and return the highest."""
-        registers = self.client.registers
-        siblings = registers.get_siblings(_CLOCK_LEAD_KEY).values()
-        stored_lead_s = max((int.from_bytes(write.value) for write in siblings), default=0)
-        if lead_s > stored_lead_s:
-            self.writer.write_value(registers, _CLOCK_LEAD_KEY, lead_s.to_bytes(4))
-        return max(lead_s, stored_lead_s)
 
     def _is_stored(self) -> bool:
         return self.client.state.writes.keys() <= self.stored_writes.keys()

@@ -147,8 +147,6 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Those of which a lost or newer disk may have served a higher version. It has no deadline."""
     changed_cells: dict[int, list[ChangedCell]] = {}
     """By tile, the cells of the changes that any boot has found. It outlasts the views' history."""
-    clock_lead_s: int = 0
-    """How far the fastest scout's clock is known to be ahead of the tablet's."""
     markers_read_at: float = math.inf
     """The tablet has every marker that any tablet had saved by then."""
     marker_recovery_id: int | None = None

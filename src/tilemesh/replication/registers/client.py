@@ -92,6 +92,11 @@ class RegisterClient:
         """When no member had failed, or this tablet could not tell."""
         self._probe_at = math.inf
         """Before a proposal or an installation, each session sends a request after this time."""
+        self._launched_at = -math.inf
+
+    def record_launch(self, now: float) -> None:
+        """This boot started the launch. For `LEASE_S`, only holders that it verifies can count."""
+        self._launched_at = now
 
     def merge_writes(self, writes: Mapping[bytes, Write]) -> None:
         """`writes` is by id."""
@@ -319,9 +324,11 @@ class RegisterClient:
             missing_ids = list(filter(is_operator_state, missing_ids))
         page = take_page(self.registers.writes[write_id] for write_id in missing_ids)
         session.has_full_request = len(page) == missing_count
+        is_first = session.incarnation_count == 1
+        is_first &= session.incarnation_at < self._launched_at + LEASE_S
         is_verified = (
             not reply.is_verified
-            and self.full_read_at >= session.incarnation_at + LEASE_S
+            and (is_first or self.full_read_at >= session.incarnation_at + LEASE_S)
             and session.has_full_request
         )
         has_updates = reply.can_store and (

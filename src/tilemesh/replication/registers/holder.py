@@ -30,8 +30,6 @@ from tilemesh.replication.storage.store import REGISTERS
 _MAX_ENTRY_COUNT: Final = 64
 _OPERATIONS_PER_RECORD: Final = 1000
 _OPERATIONS_PER_BYTE: Final = 10
-_LAUNCH_DURATION_S: Final = 5.0
-"""A boot until this mission time has no predecessor, unless its clock then skips by as much."""
 
 
 class _Slot(IntEnum):
@@ -52,21 +50,19 @@ class Holder:
         self._initial_configurations = create_initial_configurations(plan)
         self._nonce = self._incarnation = context.nonce
         self._is_verified = False
-        self._is_launch_boot = now <= _LAUNCH_DURATION_S
-        self._timer_at = now
         self._announcement_times = dict.fromkeys(plan.tablet_ids, now + POLL_INTERVAL_S)
 
     def handle_request(
         self, now: float, source: int, request: RegisterRequest, *, can_store: bool
     ) -> None:
         if source in self._context.plan.tablet_ids:
-            self._check_incarnation(now)
+            self._check_incarnation()
             self._announcement_times[source] = now + 1.5 * POLL_INTERVAL_S
             self._send_message(source, self._execute_request(request, can_store))
 
     def run_timer(self, now: float) -> None:
         """Call this at least every second. Every tablet knows the initial configuration."""
-        self._check_incarnation(now)
+        self._check_incarnation()
         for tablet_id, due_at in self._announcement_times.items():
             if now >= due_at:
                 self._announcement_times[tablet_id] = now + POLL_INTERVAL_S
@@ -81,7 +77,6 @@ class Holder:
         )
 
     def _execute_request(self, request: RegisterRequest, can_store: bool) -> RegisterReply:
-        self._is_verified |= self._is_launch_boot
         incarnation = self._incarnation
         configurations = self._read_configurations()
         joined = join_configurations(configurations, request.configurations)
@@ -119,15 +114,13 @@ class Holder:
             tuple(superseded_sequences),
         )
 
-    def _check_incarnation(self, now: float) -> None:
+    def _check_incarnation(self) -> None:
         if self._nonce != self._context.nonce:
             self._nonce = self._context.nonce
             self._start_incarnation(self._nonce)
-        self._is_launch_boot &= now - self._timer_at <= _LAUNCH_DURATION_S
-        self._timer_at = now
 
     def _start_incarnation(self, incarnation: int) -> None:
-        self._incarnation, self._is_verified, self._is_launch_boot = incarnation, False, False
+        self._incarnation, self._is_verified = incarnation, False
 
     def _read_configurations(self) -> Configurations:
         stored = self._read_record(_Slot.CONFIGURATIONS, 0, Configurations)

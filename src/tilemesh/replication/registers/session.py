@@ -31,6 +31,7 @@ class Session:
     """`requested_at` of the request that `reply` answers."""
     incarnation_at: float = math.inf
     """When the incarnation's first reply arrived, which is after its boot."""
+    incarnation_count: int = 0
     caught_up_at: float = -math.inf
     """The incarnation holds every write that the tablet had at this time."""
     cursor: int = 0
@@ -66,6 +67,7 @@ class Session:
         if self.reply is None or reply.incarnation != self.reply.incarnation:
             self.incarnation_at, self.cursor, self.held_ids, self.unknown_ids = now, 0, set(), {}
             self.caught_up_at = -math.inf
+            self.incarnation_count += 1
         elif self.request and reply.can_store:
             self.held_ids.update(write.compute_id() for write in self.request.writes)
             if self.has_full_request:

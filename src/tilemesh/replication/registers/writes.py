@@ -27,7 +27,6 @@ class Namespace(IntEnum):
     PRIORITY_REGION = 2
     MARKER = 3
     MARKER_NUMBER = 4
-    CLOCK_LEAD = 128
     CHANGED_CELLS = 129
 
     def create_key(self, name: bytes = b"") -> bytes:
@@ -35,8 +34,8 @@ class Namespace(IntEnum):
 
 
 def is_operator_state(key_or_id: bytes) -> bool:
-    """Namespaces from 128 hold what a tablet node derives, and no operator's write awaits them."""
-    return key_or_id[0] < Namespace.CLOCK_LEAD
+    """Later namespaces hold what a tablet node derives, and no operator's write awaits them."""
+    return key_or_id[0] < Namespace.CHANGED_CELLS
 
 
 class Write(msgspec.Struct, frozen=True, array_like=True, order=True):

@@ -40,6 +40,8 @@ class AirReply(msgspec.Struct, array_like=True):
     clock: ClockReading | None = None
     refused_seeds: list[str] = []
     """Of the boots whose node another connected host runs."""
+    has_planned_launch: bool = False
+    """`tilemesh node` runs one of the air's hosts."""
 
 
 @dataclass(slots=True, eq=False)
@@ -89,8 +91,11 @@ class AirServer:
             if has_counters or node_id in events:
                 counters = self._air.get_counters(node_id) if has_counters else None
                 replies[client].radios[seed] = events[node_id], counters
-        for client in (self._local, *self._clients.values()):
+        clients = self._local, *self._clients.values()
+        has_planned_launch = any(client.is_awaited for client in clients)
+        for client in clients:
             replies[client].refused_seeds, client.refused_seeds = client.refused_seeds, []
+            replies[client].has_planned_launch = has_planned_launch
         for stream, client in self._clients.items():
             stream.send(replies[client])
         return replies[self._local]

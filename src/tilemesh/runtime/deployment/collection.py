@@ -64,7 +64,12 @@ def collect_run(
     sources = [RunDirectory(path) for path in source_paths]
     plan, scenario = sources[0].read_plan(), sources[0].read_scenario()
     for source in sources:
-        if source.read_plan() != plan:
+        if (other := source.read_plan()).key == plan.key and other.launch_id != plan.launch_id:
+            raise ScenarioError(
+                f"{source.path} and {sources[0].path} are from different launches; omit the "
+                "directories of nodes that did not join"
+            )
+        if other != plan:
             raise ScenarioError(f"{source.path} and {sources[0].path} are from different plans")
         check_marker_file(source, plan)
     results = read_host_results(sources)

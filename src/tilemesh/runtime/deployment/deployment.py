@@ -14,7 +14,7 @@ from typing import Annotated, Final
 import msgspec
 
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
@@ -135,6 +135,8 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     plan = msgspec.structs.replace(directory.read_plan(), duration_s=world.scenario.duration_s)
     if directory.read_plan_version() == 1:
         raise ScenarioError(f"{directory.path} was planned by the first release; plan it again")
+    if plan.launch_id != PLANNED_LAUNCH_ID:
+        raise ScenarioError(f"{directory.path} was launched on the hardware API; plan it again")
     if config.building_digest not in (None, world.building.compute_digest()):
         raise ScenarioError(
             f"{world.scenario.building.path} differs from the file that {directory.path} was "

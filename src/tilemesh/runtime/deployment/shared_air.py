@@ -93,6 +93,7 @@ class SharedAir:
         """
         self.stall_s = 0.0
         """The mission time for which the air went on without this host."""
+        self.has_planned_launch = False
         self._shared_clock = SharedClock(clock, min_time_s)
         self._server = AirServer(air, clock, self._shared_clock)
         self._key, self._listener = key, listener
@@ -188,7 +189,7 @@ class SharedAir:
             self._change_air(None, len(self._addresses))
 
     def _apply_reply(self, reply: AirReply) -> None:
-        self._replied_s = reply.until_s
+        self._replied_s, self.has_planned_launch = reply.until_s, reply.has_planned_launch
         if self._remote is not None:
             self._shared_clock.apply_reading(reply.clock)
         for radio in self._radios.values() if reply.radios else ():

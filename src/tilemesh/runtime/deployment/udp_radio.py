@@ -9,11 +9,12 @@ from pathlib import Path
 import numpy as np
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.radio import RadioCommand, RadioEvent, Send
+from tilemesh.protocol.radio import RadioCommand, RadioEvent, Reception, Send
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.deployment import list_addresses, read_config
 from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
 from tilemesh.runtime.deployment.shared_clock import read_min_time
+from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, LaunchBeacon, encode_beacon
 from tilemesh.runtime.processes.clock import WallClock
 from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.runtime.software_transceiver import (
@@ -38,7 +39,7 @@ class UdpRadio:
             raise ScenarioError(f"{config_path} lists several nodes; expected one node's config")
         (self.node_id,) = config.node_ids
         plan, scenario = directory.read_plan(), directory.read_scenario()
-        self._position = plan.entrance
+        self._plan, self._position = plan, plan.entrance
         self._interval_s = scenario.radio.host_interval_ms / 1000
         self._exchanged_s = -math.inf
         self._clock = WallClock(config.speed, config.start_unix_s)
@@ -82,7 +83,11 @@ class UdpRadio:
             self._air.submit(self.node_id, *batch)
         events = self._air.advance(max(0.0, round(until_s, 9))).get(self.node_id, [])
         self._port.add_events(until_s, events)
-        return list(iter(lambda: self._port.pop_event(until_s), None))
+        events = list(iter(lambda: self._port.pop_event(until_s), None))
+        if self._air.has_planned_launch:  # Those hosts share their time through the air instead.
+            beacon = LaunchBeacon(self.node_id, BeaconKind.PLANNED, PLANNED_LAUNCH, self.get_time())
+            events.insert(0, Reception(encode_beacon(self._plan, beacon), until_s, 0.0))
+        return events
 
     def send_frame(self, transmission: Transmission, position: Vector) -> SendResult:
         """With `receive_frame`, this is the radio of a driver without `exchange_radio`."""

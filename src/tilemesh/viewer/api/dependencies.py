@@ -8,7 +8,6 @@ from typing import Annotated, Final, NoReturn
 from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
 
-from tilemesh.nodes.tablet.node import MAX_STATUS_AGE_S
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.tablet_map import TabletMap
@@ -54,7 +53,7 @@ def _read_snapshot(
     is_fetching_markers = snapshot.is_fetching_markers or clock.is_resuming()
     markers_age_s = clock.get_time() - tablet_map.archive.get_markers_read_time()
     status_s = tablet_map.archive.get_last_status_time()
-    is_earlier = clock.start_s and status_s < clock.start_s - MAX_STATUS_AGE_S
+    is_earlier = clock.start_s and status_s <= clock.start_s
     has_unverified_disk = bool(is_earlier and clock.storage_failure)
     return dataclasses.replace(
         snapshot,

@@ -1,0 +1,1 @@
+"""How a node on the hardware API learns which launch it is in, and the mission time."""

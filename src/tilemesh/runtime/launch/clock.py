@@ -1,0 +1,35 @@
+"""A monotonic clock from a driver's clock, which may be set or stand still."""
+
+import math
+import time
+from collections.abc import Callable
+from typing import Final
+
+_MIN_STEP_S: Final = 2.0
+"""A driver's clock that gains this much on the system's monotonic one at once has been set."""
+
+
+def _read_system_clock() -> float:
+    """It cannot be set, and continues while the system is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+class MonotonicClock:
+    def __init__(self, get_driver_time: Callable[[], float]) -> None:
+        self._get_driver_time = get_driver_time
+        self.driver_s, self._system_s = float(get_driver_time()), _read_system_clock()
+        self.elapsed_s = 0.0
+        """The driver's seconds since this boot, without its steps."""
+        self.timer_s = 0.0
+        """Like `elapsed_s`, but it also runs while the driver's clock stands at 0."""
+
+    def update_time(self) -> None:
+        driver_s, system_s = float(self._get_driver_time()), _read_system_clock()
+        interval_s, system_interval_s = driver_s - self.driver_s, system_s - self._system_s
+        if not math.isfinite(driver_s) or -_MIN_STEP_S < interval_s < 0:  # Jitter must not add up.
+            return
+        if not 0 <= interval_s <= system_interval_s + _MIN_STEP_S:
+            interval_s = system_interval_s
+        self.driver_s, self._system_s = driver_s, system_s
+        self.elapsed_s += interval_s
+        self.timer_s += interval_s if driver_s else system_interval_s
