@@ -1,11 +1,13 @@
 """A log goes only to replicas that have room for it, and full ones still serve it."""
 
 import pytest
+from msgspec.structs import replace
 
 from testbed.replication.clients import Client, Writer, create_read
 from testbed.replication.cluster import start_cluster
 from testbed.replication.damage import restart_from_file
 from tilemesh.protocol.messages import ReadReply
+from tilemesh.replication.raft.messages import Append
 
 
 @pytest.mark.parametrize("has_spare", [False, True])
@@ -85,3 +87,29 @@ def test_member_that_regains_flash_in_an_idle_shard_gets_the_log_again(tmp_path,
     disk.flash_bytes = 2**26
     disk._limit_size(disk.database)
     cluster.run_until(cluster.is_healthy, 200)
+
+
+def test_deposed_leader_checks_no_flash_of_a_member_that_it_never_led():
+    """The timers may run between the message that ends a term and the next `advance`."""
+    cluster = start_cluster(replica_count=12, max_base_age=16)
+    Writer(cluster)
+    cluster.run_for(10)
+    leader_id, successor_id = cluster.find_leader(), cluster.list_followers()[0]
+    shard = cluster.replicas[leader_id].service._shards[0]
+    log, current = shard.log, shard.log.configuration
+    new_id = max(cluster.replicas.keys() - shard.group.leader.followers.keys() - {leader_id})
+    members = (successor_id, leader_id, new_id)
+    configuration = replace(
+        current,
+        term=log.term + 1,
+        sequence=current.sequence + 1,
+        members=members,
+        in_sync=tuple(sorted(members)),
+        voters=(*current.voters[:-1], replace(current.voters[-1], node_id=new_id)),
+    )
+    previous = log.last_index, log.get_term(log.last_index)
+    append = Append(0, log.term + 1, 1, *previous, log.commit_index, 0, configuration, (), ())
+    shard.handle_peer_message(cluster.now, successor_id, append)
+    assert (shard.group.leader, log.configuration) == (None, configuration)
+    shard.run_timers(cluster.now)
+    assert not shard.is_out_of_flash

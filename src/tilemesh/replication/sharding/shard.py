@@ -115,7 +115,8 @@ class Shard:
 
     @property
     def is_out_of_flash(self) -> bool:
-        return self._writes is not None and self._writes.is_out_of_flash
+        writes = self._get_current_write_server()
+        return writes is not None and writes.is_out_of_flash
 
     @property
     def has_writers(self) -> bool:
@@ -230,11 +231,11 @@ class Shard:
             self._context.send_message(
                 TABLET_ID, self.create_report(), key=("copy", self.log.group)
             )
-        if self._writes and self.is_withholding:
-            self._writes.check_spread(now)
-        if self._writes:
-            self._writes.hand_over_if_flash_is_low(now)
-            self._context.counters["expired_grants"] += self._writes.grants.expire_writers(now)
+        if writes := self._get_current_write_server():
+            if self.is_withholding:
+                writes.check_spread(now)
+            writes.hand_over_if_flash_is_low(now)
+            self._context.counters["expired_grants"] += writes.grants.expire_writers(now)
 
     def advance(self, now: float, changed_tiles: set[int]) -> float:
         """Do the work that has become possible, and return when more of it is due."""
@@ -300,10 +301,12 @@ class Shard:
             self._placer = Placer(self._context, self.log, leader, reconfigurer)
         return self._placer
 
+    def _get_current_write_server(self) -> WriteServer | None:
+        """Return None for that of an ended term, whose followers need not match the log."""
+        return self._writes if self._writes and self._writes.leader is self.group.leader else None
+
     def _get_write_server(self) -> WriteServer | None:
-        leader = self.group.leader
-        if self._writes and self._writes.leader is not leader:
-            self._writes = None
+        leader, self._writes = self.group.leader, self._get_current_write_server()
         unapplied_count = self.log.last_index - self.log.record.applied_index
         if leader and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
             self._writes = WriteServer(
