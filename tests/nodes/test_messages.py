@@ -37,7 +37,7 @@ def list_leaves(type_info, field_name=None):
             yield field_name, type_info
 
 
-def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
+def test_only_coded_deltas_views_tables_of_flags_and_point_offers_are_opaque():
     leaves = list(list_leaves(inspect.type_info(_DECODER.type)))
     plain_types = (inspect.IntType, inspect.BoolType, inspect.EnumType, inspect.NoneType)
     opaque = {name: leaf for name, leaf in leaves if not isinstance(leaf, plain_types)}
@@ -55,7 +55,8 @@ def test_only_coded_deltas_coded_views_and_tables_of_flags_are_opaque():
     marker_fields = {"Write.key", "Write.value", "RegisterReply.entries"}
     payloads = {"Submit.payload", "CodedView.data"}
     payloads |= {"RestoredDelta.payload", "RestoredDelta.base", "RestoredView.payload"}
-    assert set(opaque) == {*payloads, *tables, *marker_fields}
+    assert set(opaque) == {*payloads, *tables, *marker_fields, "PointOffer.points"}
+    assert opaque["PointOffer.points"].max_length == 256 * 8
     assert {opaque[name].max_length for name in payloads} == {MAX_PAYLOAD_BYTES}
     assert opaque["Write.value"].max_length == MAX_PAYLOAD_BYTES
     assert {opaque[name].max_length for name in marker_fields - {"Write.value"}} == {8, 17}
