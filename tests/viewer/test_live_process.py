@@ -12,7 +12,8 @@ from tilemesh.viewer.endpoint import create_endpoint
 
 def test_server_outlasts_the_interrupt_that_its_parent_handles(run_directory):
     endpoint = create_endpoint()
-    settings = [str(find_tablet_directory(run_directory)), "", endpoint.host, endpoint.port, None]
+    directory = str(find_tablet_directory(run_directory))
+    settings = [directory, "", None, endpoint.host, endpoint.port, None]
     command = [sys.executable, "-m", "tilemesh.viewer.live_process"]
     with subprocess.Popen(command, stdin=subprocess.PIPE, bufsize=0) as process:
         process.stdin.write(json.dumps(settings).encode() + b"\n1.0\n")
