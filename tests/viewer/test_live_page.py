@@ -12,7 +12,7 @@ from playwright.sync_api import expect
 
 from testbed.browser import wait_until
 from testbed.viewer.swarm import SteppedSwarm, build_small_world
-from tilemesh.viewer.floor_plan import LEGEND, Space
+from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, WALKABLE_SPACES, Space
 
 FAULTS = """
 [[faults]]
@@ -175,17 +175,18 @@ def test_floor_plan_shows_each_space_and_headroom(swarm, tablet):
     advance_page(swarm, tablet, 100)
     tablet.select_floor(1)
     for space in (Space.BLOCKED, Space.HOLE, Space.FREE):
-        label, color = LEGEND[space]
+        label, color = UNVERIFIED_LEGEND if space == Space.FREE else LEGEND[space]
         position = find_position(tablet, space, radius=0 if space == Space.BLOCKED else 1)
         tablet.tap_position(position)
         expect(tablet.page.locator("#tool-panel h2").first).to_have_text(label)
         assert read_color(tablet, position) == color
-    expect(tablet.page.locator("#tool-panel")).to_contain_text("Headroom2.")
+    expect(tablet.page.locator("#tool-panel")).to_contain_text("HeadroomAt least 2.")
 
     tablet.select_floor(0)
     low_position = find_position(tablet, Space.LOW)
     tablet.press_button("Headroom")
-    wait_until(lambda: read_color(tablet, low_position) in ("#ffd84d", "#f58518"))
+    tinted_colors = "#c9982a", "#c15e0d"  # The two low bands, on unverified floor.
+    wait_until(lambda: read_color(tablet, low_position) in tinted_colors)
 
 
 def test_3d_view_shows_the_floor_below_through_a_hole(swarm, tablet):
@@ -328,7 +329,12 @@ def test_no_version_goes_back_after_a_rollback_of_the_tablet(swarm, tablet):
     swarm.advance_to(231)  # Until the rollback at 230 s, the page may still get newer views.
     tablet.wait_for_state("!state.isConnected")
     seen_versions = np.array(tablet.read_state("state.status.tile_versions"))
-    seen_spaces = tablet.read_state("[...state.plan.spaces]")
+    seen_spaces = np.array(tablet.read_state("[...state.plan.spaces]"))
+    # The page hides the floor of a tile whose lost version it has heard of, but never drawn.
+    tiles, versions = map(np.array, tablet.read_state("[state.plan.tiles, state.plan.versions]"))
+    is_missed = np.isin(np.arange(20), tiles[versions < seen_versions[tiles]] % 20)
+    is_missed = is_missed.reshape(4, 5).repeat(16, 0).repeat(16, 1).ravel()
+    seen_spaces[is_missed & np.isin(seen_spaces, WALKABLE_SPACES)] = Space.UNKNOWN
     assert (seen_versions >= earlier_versions).all()
     swarm.advance_to(235)
     expect(tablet.page.locator("#notices")).to_contain_text("restarted with older data")
@@ -337,7 +343,7 @@ def test_no_version_goes_back_after_a_rollback_of_the_tablet(swarm, tablet):
     assert 0 < stored_versions[2] < seen_versions[2]
     tablet.wait_for_state("state.plan.t === 235")
     assert (tablet.read_state("state.status.tile_versions") >= seen_versions).all()
-    assert tablet.read_state("[...state.plan.spaces]") == seen_spaces
+    assert tablet.read_state("[...state.plan.spaces]") == seen_spaces.tolist()
 
     tablet.load_page()
     tablet.tap_position((10, 2, 0))
@@ -347,4 +353,4 @@ def test_no_version_goes_back_after_a_rollback_of_the_tablet(swarm, tablet):
     swarm.advance_to(290)
     tablet.wait_for_state("state.status.t === 290 && state.rolledBackTileCount === 0")
     assert (tablet.fetch_json("status")["tile_versions"] >= seen_versions).all()
-    expect(tablet.page.locator("#tool-panel h2").first).to_have_text("Free")
+    expect(tablet.page.locator("#tool-panel h2").first).to_have_text(UNVERIFIED_LEGEND[0])

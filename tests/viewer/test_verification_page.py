@@ -56,6 +56,12 @@ def test_one_tap_verifies_a_route_on_one_floor_within_60_s(swarm, tablet):
     advance_mission(swarm, tablet, START_S + 60)
     expect(panel).to_contain_text("Verified route")
     expect(tablet.page.locator("body")).to_contain_text("not searched for people")
+    position = tablet.read_state("state.route.points.at(-1)")
+    tablet.press_button("Inspect")
+    tablet.tap_position(position)
+    expect(panel.locator("h2").first).to_have_text("Verified floor")
+    x, y = tablet.get_screen_point(position)
+    assert tablet.capture_map()[int(y), int(x)].tolist() == [255] * 3
 
 
 def test_line_shows_a_hazard_on_a_phone(swarm, open_page):
