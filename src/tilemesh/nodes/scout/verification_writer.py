@@ -39,6 +39,8 @@ _MAX_CHECK_COUNT: Final = 6
 """Per poll, so that the radio is served in between."""
 _MAX_WAIT_S: Final = 60.0
 """This long after its last frame, a scout no longer waits for a tablet that may be lost."""
+_COLLECTION_S: Final = 30.0
+"""On a large site, frames are evidence for this long after the permit or a view with verdicts."""
 _TILE_AIR_BYTES: Final = 150
 _MAX_SPARE_AIR_TIME_S: Final = 1.0
 """What the views of one tile take on the tablet's radio, and what those of all tiles may take."""
@@ -103,6 +105,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         self._untargeted_tiles: set[int] = set()
         """Of the scout's area: those whose read has not started, and not ended."""
         self._shift_count, self._sensed_at = 0, -math.inf
+        self._collect_until = math.inf if has_spare_air_time(context.plan) else -math.inf
 
     @property
     def nbytes(self) -> int:
@@ -122,8 +125,14 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         return not (self._tiles or self.list_tiles() or self.list_withheld_deltas())
 
     def add_frame(self, now: float, frame: SensorFrame, is_memory_low: bool) -> None:
-        """Short of memory, a scout opens no page that it would have to close at once."""
+        """Short of memory, a scout opens no page that it would have to close at once.
+
+        While a large site's map grows, its samples need the memory, and one pass verifies little.
+        """
         localizer, self._sensed_at = self._context.platform.localizer, now
+        if now > self._collect_until and not self._requested_tiles:
+            self.store.release_page()
+            return
         if self._check_pose() and localizer and (len(self.store.pages) or not is_memory_low):
             for tile in self.store.add_frame(now, frame):
                 entry = self._tiles.setdefault(tile, _Tile(now + self._get_interval_s(tile)))
@@ -143,6 +152,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
     def record_view(self, now: float, tile: int, view: TileView) -> None:
         """Compare a view that was read for its geometry with the scout's own verdicts."""
         entry = self._tiles.get(tile)
+        if view.verification:
+            self._collect_until = max(self._collect_until, now + _COLLECTION_S)
         if entry and view.verification and (verdicts := self.store.get_verdicts(tile)):
             held = layer.unpack_values(view.verification)
             if _count_contradictions(verdicts.values, held):
@@ -160,6 +171,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
 
     def start_writes(self, now: float, has_permit: bool) -> None:
         self._check_pose()
+        if has_permit:
+            self._collect_until = max(self._collect_until, now + _COLLECTION_S)
         may_write = has_permit or has_spare_air_time(self._context.plan)
         may_write |= now - self._sensed_at >= _MAX_WAIT_S
         for tile in sorted(self._unread_tiles):
