@@ -38,6 +38,17 @@ Simulated, one run each, against the parent commit.
 The tower's flights differ, which explains its times. On `field-demo`, 14 requests and separate statuses replace 184 control messages, and position
 reports take 4,175 B instead of 4,395 B although they carry the statuses.
 
+`field` has one run, which is no ablation: seed 2701 at 3b1c17b7, against seed 1203 at dc459b5.
+
+| | dc459b5 | 3b1c17b7 |
+|---|---|---|
+| From a tile's first acknowledgement to its first view, p50 on floors 0, 7 and 11 | 1.9, 11.7 and 38.1 s | 1.2, 3.1 and 12.5 s |
+| Feed and control bytes by 200 s | 6.0 MB | 5.8 MB |
+| Delta and base bytes by 200 s | 3.8 MB | 7.8 MB |
+| Usable | 225 s | 280 s |
+
+The feed did not collapse, but the mission was later: a tenth of the top floor's tiles were first written after 257 s.
+
 ## What went wrong on the way
 
 - **A wiped tablet waited for colour.** Whole views with their appearance take 1 to 2 kB, and their geometry 150 B. `field-demo` needed 31 s
