@@ -81,7 +81,34 @@ A saturated single channel on the bare mesh did not reproduce the prototype's lo
   once: one relay made 25,864. A request for a live relay would not have lasted. The table now holds 64, and refuses more.
 - **Ask for routes for longer after a start.** Over 100 seeds with burst loss, the first route's p90 fell only from 8.5 to 7.9 s.
 
-## Not done
+## Results
 
-Waiting and deploying scouts still keep a link and report their positions, at 45 to 75 B/s each. Silencing them changes what the
-tablet can say about silent scouts.
+With these routes and the [new placer](../../replication/decisions/first-voters.md), before the pushed feed, `field` seed 1201 was usable at
+235 s. At dc459b5 it never was. By 200 s it had sent 44.3 MB against 46.0, with 71 member changes against 72. In `field-1000`, 193 of 200
+shards could commit at 200 s; that run was not flown until usable.
+
+| Mean per replica, 140 to 200 s | `field` | `field-1000` | Ratio |
+|---|---|---|---|
+| Beacons, B/s | 312 | 446 | 1.43 |
+| `CONTROL` class, B/s | 437 | 312 | 0.71 |
+| Both | 748 | 758 | 1.01 |
+| Routing state, kB | 38 | 55 | 1.47 |
+
+The state misses the target of 1.3. At 1,000 drones a relay has about twice the neighbours, and up to 25 requested routes beside its 32,
+probably to replicas that are still in flight. The two runs differ in their code too: only the larger one had the pushed feed.
+
+**Silent waiting scouts.** In `field-1000`, a third of the position reports expired at the scouts, while hundreds waited at the entrance.
+Those that launch after the first minute now open no link before. The first 60 s then took 3.2 MB instead of 6.8, and collisions at 20 s
+fell from 21,400 to 2,500 a second. Earlier scouts still report, so that a crew sees them before the launch. So do scouts in transit, at
+about 75 B/s each: silencing them changes what the tablet can say about silent scouts.
+
+**The scope is not what makes `field` late.** Together with withheld acknowledgements, floor verification and the pushed feed, `field` was
+later than at dc459b5: four seeds were not usable by 230 s, with late deltas in many shards. A scope of 48, which gives every relay a route
+to every replica, changed nothing:
+
+| MB by 170 s; deltas acknowledged | Seed 2702 | 2706 | 2707 |
+|---|---|---|---|
+| Scope of 32 | 34.1; 5,646 | 34.5; 6,639 | 34.9; 7,207 |
+| Scope of 48 | 35.5; 6,162 | 34.3; 6,948 | 33.9; 7,071 |
+
+The removal of the notices and the new placer were not ablated. On seed 1201, the later code sent 27% more delta bytes by 140 s.
