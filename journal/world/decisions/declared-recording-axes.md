@@ -50,5 +50,9 @@ to 19%, and on yaw drift 42%. The file's own clock is a declaration, so it stays
 
 ## Stored runs
 
-A plan's `site_rotation` gives back `up_axis` and `up_direction` without a search. The refusal's exact likely values are what earlier releases
-assumed for the other keys. The building's digest, or else the grid and the stations, checks the result.
+A plan's `site_rotation` gives back `up_axis` and `up_direction` without a search. For the other keys, a stored run continues with
+the likely values, which are what earlier releases assumed. The building's digest, or else the grid and the stations, checks the result.
+
+**Wrong guess:** that the likely values could be passed back as keys. A mount that goes through Euler angles changes by 1e-16, which changed
+single-precision points near z = 0, and with them the digest of a run of the previous release. That release's runs of the desk, a SLAM world, a tilted world
+and a planar bag without tf all give their digests now.

@@ -1,4 +1,4 @@
-"""Supplies the keys of a recording that the release which planned a mission inferred."""
+"""Restores the orientation that an earlier release inferred for a recording."""
 
 import numpy as np
 from msgspec.structs import replace
@@ -8,23 +8,18 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.scenario.schema import BuildingSection, Scenario
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP
-from tilemesh.world.recording.required_keys import RequiredKeysError
 from tilemesh.world.world import World, build_planned_world
 
 
 def build_stored_world(scenario: Scenario, plan: MissionPlan, has_site_rotation: bool) -> World:
-    """Like `build_planned_world`. A refusal's likely values are what earlier releases assumed.
+    """Like `build_planned_world`, with a recording turned as `plan` says.
 
     Plans have had a `site_rotation` since runs have had a `building_digest`.
     """
     section = scenario.building
     if section.kind == "recording" and has_site_rotation and not section.up_direction:
         section = _restore_orientation(section, plan)
-    try:
-        return build_planned_world(replace(scenario, building=section), plan)
-    except RequiredKeysError as error:
-        section = replace(section, **{key.name: key.likely_value for key in error.keys})
-        return build_planned_world(replace(scenario, building=section), plan)
+    return build_planned_world(replace(scenario, building=section), plan)
 
 
 def _restore_orientation(section: BuildingSection, plan: MissionPlan) -> BuildingSection:

@@ -250,7 +250,7 @@ def build_planned_world(scenario: Scenario, plan: MissionPlan) -> World:
         building = apply_floors(load_building(scenario))
         return plan_world(scenario, replace(building, entrance=plan.entrance))
     if scenario.building.kind == "recording":
-        recording = Recording(scenario)
+        recording = Recording(scenario, is_stored=True)
         building = apply_floors(recording.create_building())
         return World(scenario, building, recording.create_flight_plan(), recording)
     return build_world(scenario)

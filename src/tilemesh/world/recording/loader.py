@@ -24,7 +24,7 @@ from tilemesh.world.recording.body_mask import find_body
 from tilemesh.world.recording.calibration import calibrate_frames
 from tilemesh.world.recording.frames import RecordedFrames, concatenate_frames, read_frames
 from tilemesh.world.recording.orientation import find_rotation_to_z_up
-from tilemesh.world.recording.required_keys import RequiredKeysError
+from tilemesh.world.recording.required_keys import describe_required_keys
 from tilemesh.world.recording.source import MAX_FRAME_COUNT, MIN_FRAME_COUNT, FrameSource
 from tilemesh.world.recording.tum import INDEX_NAMES, TumSource
 
@@ -32,8 +32,12 @@ if TYPE_CHECKING:
     from tilemesh.world.recording.ros.bag import Bag
 
 
-def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
-    """Return the tracked frames, with z up, and their points as a building without faces."""
+def load_recordings(scenario: Scenario, is_stored: bool) -> tuple[RecordedFrames, Building]:
+    """Return the tracked frames, with z up, and their points as a building without faces.
+
+    If `is_stored`, the mission is planned already. Missing keys then take their likely values,
+    as they did in the release that planned it.
+    """
     section = scenario.building
     notes: list[str] = []
     warnings: list[str] = []
@@ -52,8 +56,8 @@ def load_recordings(scenario: Scenario) -> tuple[RecordedFrames, Building]:
         warnings += [prefix + warning for warning in source.warnings]
     required_keys = [key for source in sources for key in source.required_keys]
     rotation, shift = find_rotation_to_z_up(frames, section, required_keys, warnings)
-    if required_keys:
-        raise RequiredKeysError(required_keys)
+    if required_keys and not is_stored:
+        raise ScenarioError(describe_required_keys(required_keys))
     positions = frames.positions @ rotation.T - shift  # The keys still describe the site.
     offset = find_site_offset(positions.min(axis=0))
     frames = frames.replace_fields(

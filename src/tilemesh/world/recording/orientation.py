@@ -7,6 +7,7 @@ nothing is levelled without `building.up_direction`.
 from typing import Final, get_args
 
 import numpy as np
+from numpy.typing import ArrayLike
 from scipy.spatial.transform import Rotation
 
 from tilemesh.scenario.errors import ScenarioError
@@ -36,20 +37,19 @@ def find_rotation_to_z_up(
 ) -> tuple[FloatArray, FloatArray]:
     """Return the rotation, and the shift that it gives the site by levelling it."""
     axis = get_requested_axis(section) or frames.source.declared_up_axis
-    rotation = np.asarray(ROTATIONS_TO_Z_UP[axis], np.float64)
     for part in frames.split_sources():
-        if part.source.is_mirrored and (part.rotations[:, :, 1] @ rotation[2]).mean() > 0.5:
+        image_down = part.rotations[:, :, 1].mean(axis=0)
+        if part.source.is_mirrored and image_down @ ROTATIONS_TO_Z_UP[axis][2] > 0.5:
             raise ScenarioError(
                 f"{part.source.name}: with a negative fy and {axis} up, the images are upside "
                 "down, and the map could be mirrored; check building.up_axis, or flip the images"
             )
-    if section.up_direction:
-        leveling, _ = Rotation.align_vectors([0, 0, 1], rotation @ section.up_direction)
-        is_origin_near = np.linalg.norm(frames.positions, axis=1).min() < frames.range_m
-        pivot = np.zeros(3) if is_origin_near else rotation @ frames.positions.mean(axis=0)
-        return np.asarray(leveling.as_matrix() @ rotation), leveling.apply(pivot) - pivot
     points, normals, _ = sample_surface(frames)
     camera_vertical, floor_normal = _estimate_verticals(frames, normals)
+    if section.up_direction:
+        # A stored plan returns the estimate with rounding errors, which would change the digest.
+        is_estimate = np.allclose(section.up_direction, floor_normal, rtol=0, atol=1e-12)
+        return _level_world(frames, axis, floor_normal if is_estimate else section.up_direction)
     is_vetoed = not section.up_axis and _is_vetoed(frames, axis)
     if is_vetoed:
         reason = (
@@ -66,13 +66,25 @@ def find_rotation_to_z_up(
     may_be_tilted = axis == "-y" or (floor_error < up_error / 2 and rise_m > _MAX_FLOOR_RISE_M)
     if may_be_tilted and _MIN_TILT_DEG < tilt_deg < 60:
         reason = (
-            f"The floor is tilted by {tilt_deg:.0f} degrees in the poses. Unless "
-            "the site itself slopes, floor plans will be wrong"
+            f"The floor is tilted by {tilt_deg:.0f} degrees in the poses. Unless the site itself "
+            "slopes, floor plans will be wrong"
         )
         key = RequiredKey("up_direction", convert_to_vector(floor_normal), reason)
+        if is_vetoed:
+            required_keys.append(key)
+            return _level_world(frames, axis, floor_normal)
         warnings.append(f"{reason}: to level it, set building.{key.format_assignment()}.")
-        required_keys += [key] * is_vetoed
-    return rotation, np.zeros(3)
+    return np.asarray(ROTATIONS_TO_Z_UP[axis], np.float64), np.zeros(3)
+
+
+def _level_world(
+    frames: RecordedFrames, axis: Axis, up_direction: ArrayLike
+) -> tuple[FloatArray, FloatArray]:
+    rotation = np.asarray(ROTATIONS_TO_Z_UP[axis], np.float64)
+    leveling, _ = Rotation.align_vectors([0, 0, 1], rotation @ np.asarray(up_direction))
+    is_origin_near = np.linalg.norm(frames.positions, axis=1).min() < frames.range_m
+    pivot = np.zeros(3) if is_origin_near else rotation @ frames.positions.mean(axis=0)
+    return np.asarray(leveling.as_matrix() @ rotation), leveling.apply(pivot) - pivot
 
 
 def get_requested_axis(section: BuildingSection) -> Axis | None:

@@ -23,9 +23,9 @@ HOLD_OUT_PERIOD: Final = 5
 class Recording:
     """The frames of `scenario.building.path`, split between the scouts and the reference."""
 
-    def __init__(self, scenario: Scenario) -> None:
+    def __init__(self, scenario: Scenario, is_stored: bool = False) -> None:
         self._scenario = scenario
-        self.frames, self._building = load_recordings(scenario)
+        self.frames, self._building = load_recordings(scenario, is_stored)
         is_held_out = np.arange(1, len(self.frames) + 1) % HOLD_OUT_PERIOD == 0
         self.held_out_frames = self.frames[is_held_out]
         scout_ids = range(scenario.swarm.requested_replica_count + 1, scenario.swarm.drones + 1)

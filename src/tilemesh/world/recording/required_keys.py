@@ -6,8 +6,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from tilemesh.scenario.errors import ScenarioError
-
 
 class RequiredKey(NamedTuple):
     name: str
@@ -20,16 +18,10 @@ class RequiredKey(NamedTuple):
         return f"{self.name} = {json.dumps(rounded)}"
 
 
-class RequiredKeysError(ScenarioError):
-    def __init__(self, keys: Sequence[RequiredKey]) -> None:
-        self.keys = tuple(keys)
-        by_name = {key.name: key for key in keys}
-        lines = [
-            *dict.fromkeys(f"{key.reason}; set building.{key.name}." for key in keys),
-            "Check these likely values, and add them to [building]:",
-            *(key.format_assignment() for key in by_name.values()),
-        ]
-        super().__init__("\n".join(lines))
-
-    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
-        return type(self), (self.keys,)
+def describe_required_keys(keys: Sequence[RequiredKey]) -> str:
+    lines = [
+        *(f"{key.reason}; set building.{key.name}." for key in keys),
+        "Check these likely values, and add them to [building]:",
+        *{key.name: key.format_assignment() for key in keys}.values(),
+    ]
+    return "\n".join(lines)
