@@ -7,3 +7,5 @@
 **Fix.** Unless the camera comes within sensor range of that origin, the pivot is its mean position. `site_offset` includes the difference, so exports still restore the poses' coordinates.
 
 **Test:** `test_levelling_keeps_the_site_within_its_bounds` in `tests/world/recording/test_site_geometry.py`.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

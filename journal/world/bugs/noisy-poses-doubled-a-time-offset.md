@@ -18,4 +18,4 @@ The fit is repeated on poses from a weighted quadratic fit over 0.26, 0.58 or 1.
 
 **Cost.** The fit of such flights takes three times as long, about 11 s on a loaded host. The sample recording took 5.7 s before and 6.3 s after.
 
-**Tests:** `test_pose_noise_does_not_double_a_time_offset` and `test_inferred_time_offset_is_near_the_true_one` in `tests/world/test_inferred_inputs.py`.
+**Tests:** `test_pose_noise_does_not_double_a_time_offset` and `test_inferred_time_offset_is_near_the_true_one` in `tests/world/recording/test_time_offsets.py`.

@@ -11,3 +11,5 @@ mainly along y. Using y with a warning was considered and dropped: a downward ca
 poses. The cost is that both need the key.
 
 **Test.** `test_y_up_bag_without_a_turn_needs_the_up_axis` in `tests/world/test_input_regressions.py`.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

@@ -25,3 +25,5 @@ Both variants laid a downward camera in a shaft on its side, which had been refu
 ## A third attempt, which is kept
 
 A camera may pitch if only the suggested axis has the headroom of a room, [the other clues](rolled-camera-without-turns-on-its-side.md) do not outweigh that, and it travels under 1 m along its pitch axis. One that looks along a rival axis must also advance and hold its height, which the climbing downward camera does not. Both tests pass. Allowing this in the frame of a first camera laid three recordings in shafts on their side, and was dropped.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

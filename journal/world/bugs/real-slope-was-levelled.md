@@ -11,3 +11,5 @@
 **Still open.** A ground robot leans with the room, so its recording equals a tilted world, and is levelled with the warning.
 
 **Tests:** `test_slope_under_a_level_camera_is_not_levelled` and the expected failure `test_leaning_room_around_a_ground_robot_is_not_levelled` in `tests/world/recording/test_site_geometry.py`.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

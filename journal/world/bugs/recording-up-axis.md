@@ -15,3 +15,5 @@
 **Left.** A rolled camera that never turns, in a format that declares nothing, gives no clue.
 
 **Tests:** `tests/world/recording/test_bag_frames.py`, `test_site_transform.py`.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

@@ -8,4 +8,4 @@ refused for `/camera/depth/image_raw`, although the colour camera had its own to
 **Fix.** Only images in the calibration's namespace are compared. Comparing with the selected colour
 calibration was considered and dropped: there is none with `color_topic = ""`.
 
-**Test.** `test_own_camera_info_may_name_the_color_frame` in `tests/world/test_input_regressions.py`.
+**Test.** `test_own_camera_info_may_name_the_color_frame` in `tests/world/recording/test_bag_frames.py`.

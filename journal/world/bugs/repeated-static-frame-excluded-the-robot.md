@@ -11,4 +11,4 @@ namespace was considered and dropped: a robot with only an odometry topic would 
 That case is refused with `building.pose_topic`.
 
 **Test.** `test_repeated_static_frame_does_not_exclude_the_only_robot`,
-`test_global_odometry_beside_namespaced_tf_needs_the_pose_topic` in `tests/world/test_input_regressions.py`.
+`test_global_odometry_beside_namespaced_tf_needs_the_pose_topic` in `tests/world/recording/test_bag_frames.py`.

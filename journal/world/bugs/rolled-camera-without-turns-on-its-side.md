@@ -38,3 +38,5 @@ On seeds 300 to 302, right / refused / wrong went from 195 / 248 / 97 to 173 / 3
 **Left.** 17 in shafts, 6 in aisles and 5 in corridors; none in a room or a hall. A camera that descends a shaft at a constant distance from one wall has the poses and the depth of a walk along a corridor.
 
 **Tests:** `tests/world/test_ambiguous_geometry.py`; `tests/world/recording/test_site_geometry.py`, with an xfail for the shaft.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

@@ -8,4 +8,4 @@ and a flight within 0.8 m, a room of 8.3 m became 9.3 m long.
 **Fix.** Motion at or above `base_link` is a tracker's, and in a chain without a base frame, so is motion off
 a straight line. More world frame names were considered and dropped, since no list is complete.
 
-**Test.** `test_short_tracked_flight_ignores_the_setpoint_topic` in `tests/world/test_input_regressions.py`.
+**Test.** `test_short_tracked_flight_ignores_the_setpoint_topic` in `tests/world/recording/test_bag_frames.py`.

@@ -7,3 +7,5 @@
 **Fix.** A camera that holds its height, and sways twice as far sideways, is upright. That entry has the figures.
 
 **Tests:** `test_upright_camera_in_a_room_needs_no_up_axis` in `tests/world/test_inferred_inputs.py`.
+
+**Superseded:** [axes and levelling are declared now](../decisions/declared-recording-axes.md). The tests are in `tests/world/recording/test_up_axis.py`.

@@ -8,4 +8,4 @@ Found by an independent test of the input changes, before their release. A direc
 **Fix.** A lowest number over 999 implies no earlier parts. A lone `run_3.bag` still gets the warning, since
 it may be the last of four parts.
 
-**Test.** `test_single_bag_with_a_year_in_its_name_is_complete` in `tests/world/test_input_regressions.py`.
+**Test.** `test_single_bag_with_a_year_in_its_name_is_complete` in `tests/world/recording/test_bag_frames.py`.

@@ -56,3 +56,9 @@ the likely values, which are what earlier releases assumed. The building's diges
 **Wrong guess:** that the likely values could be passed back as keys. A mount that goes through Euler angles changes by 1e-16, which changed
 single-precision points near z = 0, and with them the digest of a run of the previous release. That release's runs of the desk, a SLAM world, a tilted world
 and a planar bag without tf all give their digests now.
+
+## Size
+
+`world/recording/` went from 4,142 to 4,224 lines, so it is not smaller. Finding the axis fell from 397 to 137 lines, and 33 lines of migration moved out.
+But five kinds of input that were misread needed code that had no predecessor: the robot's mask (95 lines, and 25 to apply it), clock steps (83), cameras that share a
+topic, and mirrored poses. The largest parts left are the fit of mount and clock and the tf tree, 850 lines together, and both are documented features.

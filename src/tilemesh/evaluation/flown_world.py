@@ -11,7 +11,11 @@ import trimesh
 from msgspec.structs import replace
 from numpy.typing import ArrayLike
 
-from tilemesh.evaluation.earlier_recordings import build_stored_world
+from tilemesh.evaluation.earlier_recordings import (
+    build_stored_world,
+    list_camera_info_topics,
+    list_root_frames,
+)
 from tilemesh.graphics.pinhole import Pixels
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.records import RunRecord
@@ -23,7 +27,6 @@ from tilemesh.world.building import Building
 from tilemesh.world.coordinates import ROTATIONS_TO_Z_UP, Axis
 from tilemesh.world.mesh_import.files import MeshFile, read_mesh_file
 from tilemesh.world.mesh_import.loader import convert_to_world
-from tilemesh.world.recording.loader import list_camera_info_topics, list_root_frames
 from tilemesh.world.textures.texture import Texture
 from tilemesh.world.world import (
     World,

@@ -7,7 +7,6 @@ frames, and a refusal lists the keys that are needed. `Building.notes` records e
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING
 
 import numpy as np
 from scipy.spatial.transform import Rotation
@@ -27,9 +26,6 @@ from tilemesh.world.recording.orientation import find_rotation_to_z_up
 from tilemesh.world.recording.required_keys import describe_required_keys
 from tilemesh.world.recording.source import MAX_FRAME_COUNT, MIN_FRAME_COUNT, FrameSource
 from tilemesh.world.recording.tum import INDEX_NAMES, TumSource
-
-if TYPE_CHECKING:
-    from tilemesh.world.recording.ros.bag import Bag
 
 
 def load_recordings(scenario: Scenario, is_stored: bool) -> tuple[RecordedFrames, Building]:
@@ -74,35 +70,6 @@ def load_recordings(scenario: Scenario, is_stored: bool) -> tuple[RecordedFrames
         site_offset=convert_to_vector(offset + shift),
         site_rotation=convert_to_vector(Rotation.from_matrix(rotation.T).as_rotvec()),
     )
-
-
-def list_camera_info_topics(path: Path) -> list[str]:
-    """Return none for a TUM directory."""
-    bag = _open_bag(path)
-    return bag.list_topics("CameraInfo") if bag else []
-
-
-def list_root_frames(path: Path) -> list[str]:
-    """Return the tf frames that have no parent; none for a TUM directory."""
-    from tilemesh.world.recording.ros.bag import get_frame_id
-    from tilemesh.world.recording.ros.transforms import TF_TYPES
-
-    if not (bag := _open_bag(path)):
-        return []
-    edges = {
-        (get_frame_id(transform), transform.child_frame_id.strip("/"))
-        for _, _, message in bag.read_messages(bag.list_topics(*TF_TYPES))
-        for transform in message.transforms
-    }
-    return sorted({parent for parent, _ in edges} - {child for _, child in edges})
-
-
-def _open_bag(path: Path) -> "Bag | None":
-    from tilemesh.world.recording.ros.bag import Bag
-    from tilemesh.world.recording.ros.parts import find_parts
-
-    files = find_parts(path, [], []) if path.exists() else []
-    return Bag(path, files, []) if files else None
 
 
 def _open_sources(
