@@ -6,7 +6,9 @@ import pytest
 
 from testbed.replication.clients import Client
 from testbed.replication.cluster import start_cluster
+from testbed.replication.fakes import FakeMesh
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.raft.failure_detector import FailureDetector, Suspicion
 from tilemesh.replication.raft.messages import Incarnation
 from tilemesh.replication.raft.quorum import is_quorum_of
 
@@ -61,6 +63,30 @@ def test_loss_and_later_restart_during_an_outage_of_the_tablet(kind, restarted_i
     cluster.run_for(REPAIR_S)
     restart_nodes(cluster, restarted_ids)
     assert_writes_resume(cluster, [1])
+
+
+def test_reserve_that_is_no_longer_suspected_stays_one_until_it_replies(monkeypatch):
+    """The route to a dead replica can outlast its removal, and end the suspicion."""
+
+    def list_voter_ids():
+        return [voter.node_id for voter in cluster.get_group(1).log.configuration.voters]
+
+    cluster = start_written_cluster(3)
+    cluster.crash_replica(3)
+    with monkeypatch.context() as patch:
+        patch.setattr(FakeMesh, "estimate_cost", lambda *_: 1.0)
+        suspicions = {3: Suspicion.GONE}
+        patch.setattr(FailureDetector, "is_unresponsive", lambda *_: False)
+        patch.setattr(
+            FailureDetector,
+            "get_suspicion",
+            lambda _, now, replica, **options: suspicions.get(replica, Suspicion.NONE),
+        )
+        cluster.run_until(lambda: 3 not in list_voter_ids(), REPAIR_S)
+        suspicions.clear()
+        cluster.run_for(10)
+        assert 3 not in list_voter_ids()
+    cluster.start_all().run_until(cluster.is_healthy, 60)
 
 
 def test_destroyed_tablet_and_power_cut_during_an_outage_of_a_replica():

@@ -65,6 +65,15 @@ On real processes, all shards of the three cases above now have a leader, and ac
 six nodes, that any two quorums share a node that remembers. `tests/faults/test_lost_tablet.py` now requires progress of seeds
 910005 and 7320175, and of a wipe 0.1 s after the tablet's destruction.
 
+## A dead reserve became a voter again
+
+An independent check found compound seed 9770002 stalled, in the previous release too. Two seconds after a crashed replica had been dropped, the leader made it a voter again,
+and the next loss fell into that window. A reserve counted as returned if it had ever replied and was not suspected just then, and the suspicion can lapse without a message.
+The first guess, that an outdated target still named it, changed nothing alone. A reserve now needs a reply that is later than its removal.
+
+Seeds 9770007, 9770012 and 9770037 still stall: a shard took over 20 s to drop a silent voter, and the next fault came first. That is the limit above, which the search's
+shortest gap of 20 s does not allow for.
+
 ## Cost
 
 Simulated `field-demo` on seeds 8821 to 8823 was usable at 60, 60 and 75 s before, and at 70, 65 and 60 s afterwards, with clean

@@ -65,6 +65,8 @@ class Reconfigurer:
         self._leader = leader
         self._repaired_s = -math.inf
         self._stuck_s: dict[int, float] = {}
+        self._dropped_s: dict[int, float] = {}
+        """When each replica was last a lost voter."""
         self._free_bytes: dict[int, int | None] = {}
         self._free_bytes_expiry_at = -math.inf
         self._sealed_s = math.inf
@@ -90,6 +92,12 @@ class Reconfigurer:
         is_reserve = any(node.node_id == replica for node in self._log.configuration.reserves)
         if is_reserve and not (progress and progress.replied_round):
             return True
+        if (
+            is_reserve
+            and progress
+            and progress.replied_s <= self._dropped_s.get(replica, -math.inf)
+        ):
+            return True  # A stale route ends the suspicion, but only a reply shows a return.
         if is_reserve and self._leader.is_late(now, replica):
             return True
         is_witness = progress is not None and progress.role is not Role.MEMBER
@@ -215,6 +223,7 @@ class Reconfigurer:
         members, in_sync, sealed_end = self._choose_members(now)
         old_ids = [voter.node_id for voter in current.voters if voter.node_id != own_id]
         lost_ids = {replica for replica in old_ids if self.is_lost(now, replica)}
+        self._dropped_s |= dict.fromkeys(lost_ids, now)
         are_losses_known = self._are_losses_known(now, lost_ids)
         # The third voter is kept while it replies, even if it cannot store.
         min_other_count = 1 if all(self._leader.is_late(now, r) for r in lost_ids) else 2
@@ -222,11 +231,11 @@ class Reconfigurer:
             members = tuple(m for m in members if m in in_sync or m not in lost_ids)
         may_shrink = are_losses_known and lost_ids.isdisjoint(members)
         kept_ids = () if may_shrink else old_ids
-        returned_ids = (r.node_id for r in current.reserves if not self.is_lost(now, r.node_id))
-        candidates = (*self.target.members, *self.target.witnesses, *old_ids, *returned_ids)
-        witnesses = (
-            r for r in candidates if r != own_id and r not in lost_ids and self._may_be_named(r)
-        )
+        reserve_ids = [reserve.node_id for reserve in current.reserves]
+        # The target may be older than the loss of a reserve, and still name it.
+        skipped_ids = {own_id, *lost_ids, *(r for r in reserve_ids if self.is_lost(now, r))}
+        candidates = (*self.target.members, *self.target.witnesses, *old_ids, *reserve_ids)
+        witnesses = (r for r in candidates if r not in skipped_ids and self._may_be_named(r))
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
         voters, reserves = split_participants(self._host.plan, known, members, current)
