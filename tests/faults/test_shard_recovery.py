@@ -65,7 +65,7 @@ def test_shard_that_needs_the_operator_exempts_no_other(monkeypatch):
         return all(voter.node_id in responders for voter in voters)
 
     monkeypatch.setattr(quorum, "is_quorum_of", require_all_voters)
-    verdict = check_case(create_stall_case("last_member_restarts"))
+    verdict = check_case(create_stall_case("two_voters_restart_beside_two_lost"))
     assert 0 < verdict.counts["approved_recoveries"] < FIVE_REPLICAS.replica_count
     assert has_stall(verdict)
 
