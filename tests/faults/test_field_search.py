@@ -15,17 +15,19 @@ def test_promises_and_progress_hold(seed):
 
 
 @pytest.mark.parametrize(
-    ("plant", "mix", "check"),
+    ("plant", "mix", "skipped_count", "check"),
     [
-        (mutations.drop_slow_member, "slow_member", "check_acknowledged_survives"),
-        (mutations.omit_tablet_witness, "attrition", "check_every_delta_resolved"),
-        (mutations.write_in_one_pack, "pack", "check_acknowledged_survives"),
-        (mutations.launch_with_odd_voter_count, "launch", "progress: no delta was acknowledged"),
-        (mutations.disown_invitation, "new_member", "progress: not drained"),
+        (mutations.drop_slow_member, "slow_member", 3, "check_acknowledged_survives"),
+        (mutations.omit_tablet_witness, "attrition", 0, "check_every_delta_resolved"),
+        (mutations.write_in_one_pack, "pack", 1, "check_acknowledged_survives"),
+        (mutations.launch_with_odd_voter_count, "launch", 0, "progress: no delta was acknowledged"),
+        (mutations.disown_invitation, "new_member", 0, "progress: not drained"),
     ],
 )
-def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, check):
+def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, skipped_count, check):
+    """A case takes up to a minute, so the first seeds, which miss `check`, are skipped."""
     plant(monkeypatch)
-    cases = map(create_field_case, range(FIELD_MIXES.index(mix), 90, len(FIELD_MIXES)))
+    seeds = range(FIELD_MIXES.index(mix), 90, len(FIELD_MIXES))
+    cases = map(create_field_case, seeds[skipped_count:])
     violations = (violation for case in cases for violation in check_case(case).violations)
     assert any(violation.startswith(check) for violation in violations)
