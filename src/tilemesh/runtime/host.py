@@ -50,10 +50,11 @@ class NodeHost:
         publish: Callable[[bytes], None] = lambda line: None,
         publish_leg: LegPublisher | None = None,
         is_history_durable: bool = False,
+        waited_s: float = 0.0,
     ) -> None:
         """`publish` gets each telemetry line, and `publish_leg` replaces `positions.set_leg`.
 
-        `is_history_durable` fsyncs the history.
+        `is_history_durable` fsyncs the history, and `waited_s` is `Platform.waited_s`.
         """
         plan, scenario, name = mission.plan, mission.scenario, mission.names[node_id]
         role = plan.get_role(node_id)
@@ -90,7 +91,7 @@ class NodeHost:
         self._platform = NodePlatform(
             name, seed, disk, carrier, self._operation_time_s, plan.mission_id
         )
-        self._platform.now = now
+        self._platform.now, self._platform.waited_s = now, waited_s
         self._platform.is_launch_boot = role == "tablet" and now == 0  # It awaited the launch.
         self._close_hook: Callable[[bool], None] | None = None
         self._get_time: Callable[[], float] | None = None

@@ -5,6 +5,7 @@ import select
 import socket
 from collections.abc import Callable
 from multiprocessing.connection import Connection
+from typing import Final
 
 from tilemesh.runtime.host import NodeHost
 from tilemesh.runtime.mission import Mission
@@ -15,6 +16,16 @@ from tilemesh.runtime.processes.messages import (
     NodeReport,
     encode_message,
 )
+
+MAX_LATE_LAUNCH_S: Final = 30.0
+"""Later, a host without the node's telemetry may replace one on which the node has run."""
+
+
+def is_late_launch(mission: Mission, node_id: int, now: float) -> bool:
+    """Return whether a boot at `now` has no pose correction to forget, unlike a restart."""
+    has_booted = mission.directory.get_telemetry_path(mission.names[node_id]).exists()
+    is_exact = mission.plan.navigation.odometry == "exact"
+    return is_exact and not has_booted and now <= MAX_LATE_LAUNCH_S
 
 
 class NodeProcess:
@@ -31,7 +42,13 @@ class NodeProcess:
         self._seed, self._now = seed, now
         disk = mission.open_disk(node_id, use_fsync=True)
         self._host = NodeHost(
-            mission, node_id, now, seed=seed, disk=disk, is_history_durable=is_history_durable
+            mission,
+            node_id,
+            now,
+            seed=seed,
+            disk=disk,
+            is_history_durable=is_history_durable,
+            waited_s=now if is_late_launch(mission, node_id, now) else 0.0,
         )
         self._host.run_tablet_hook(get_time)
 
