@@ -218,6 +218,13 @@ def test_new_hole_around_a_single_patch_is_opened_after_its_frames_expire():
     assert len(store.take_samples(0).retracted_patches) > 0
 
 
+def test_frames_from_just_above_a_fallen_deck_retract_it():
+    state, store = write_store(observe(DECK, 10), BLANK), SampleStore(GRID)
+    for frame in render_frames([create_floor(-9)], [(-2, 2, 1.3)], frame_count=32, pitches=(0,)):
+        store.add_frame(frame, time_s=100)
+    assert measure_area(write_store(store, state), (0.5, 1, 1), (3, 3, 1.3)) == 0
+
+
 def measure_kept_share(mapped_scene, scene, height_m, **sensor):
     """Return the share of the tile's middle that stays after frames from `height_m` over 1.15 m."""
     state, store = write_store(observe(mapped_scene, 10), BLANK), SampleStore(GRID)
@@ -282,7 +289,7 @@ def test_edge_on_frames_of_unverified_floor_cause_no_delta():
 
 
 @each_sensor
-@pytest.mark.parametrize("height_m", [0.5, 0.8])
+@pytest.mark.parametrize("height_m", [0.2, 0.3, 0.5, 0.8])
 def test_height_from_which_a_fallen_deck_is_retracted(sensor, height_m):
     assert measure_kept_share(DECK, [create_floor(-9)], height_m, **sensor) < 0.05
 

@@ -23,8 +23,10 @@ for a slope, or where standing floor of the same tile lies along the ray.
 height over the mapped deck is itself uncertain by that much. Once floor could be verified, "undecided" became an answer. An edge-on frame that sees
 through a floor patch now raises its `drop_score` to `DOUBT_SCORE` in three steps, and a hit resets it. Nine such patches make the scout read the tile.
 If the view has verified floor there, section 9 of the delta clears it as of the scout's latest frame; otherwise the scores are reset and nothing is
-sent. The sheet rule and its four constants are gone. In exchange, a deck that is seen through only from 0.15 to 0.4 m stays drawn, unverified, where it
-used to be retracted.
+sent. The sheet rule was removed with it, so a deck that was seen through only from 0.15 to 0.4 m stayed drawn whole, unverified.
+
+**Both.** An independent check ran the five cases that had been dropped for that. They were not wrong: the frames decide them, and a route
+may cross unverified floor. The sheet rule is back, and the doubt covers what it leaves undecided. The tests of both pass together.
 
 At first 0.05 m still failed: the view had rounded the deck to above the camera, which then counted as behind it and cast no vote.
 

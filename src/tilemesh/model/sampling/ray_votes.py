@@ -107,6 +107,13 @@ _SLOPE_ERROR: Final = 0.15
 """A view's steps put this error into the slope of a sheet that is steeper than `_MIN_SLOPE`."""
 _MIN_UNLOCATED_SINES: Final = np.array([0.8, 0.8, 0.3])
 """The same by axis, for a patch without a distance. It may lie on a diagonal wall, or on a ramp."""
+_MIN_SHEET_PIXELS: Final = 1.0
+"""A level sheet that spans this many pixels returns a ray, however flat the angle."""
+_MIN_SHEET_HEIGHT: Final = 0.2
+"""The camera's distance from such a sheet. A smaller one may be an error of the map or the pose."""
+_MAX_SHEET_GAP: Final = 30
+_MIN_SHEET_SHARE: Final = 0.4
+"""Of a patch's distance. The nearer part of its sheet may be outside the image."""
 
 _MIN_GRID_DROP: Final = 1.0
 _MAX_BAR_OFFSET: Final = 0.6
@@ -352,6 +359,42 @@ def _measure_sheet(coverage: Shorts, site: int, patch: int, center: _Point) -> t
     return height * height < min_sine**2 * squared_norm * squared_range, is_wide
 
 
+@compile_kernel
+def _is_sheet_missing(
+    pixels: Pixels, camera: Floats, coverage: Shorts, site: int, patch: int, center: _Point
+) -> bool:
+    """Return whether the level sheet of a patch spans a pixel of the frame, and returns no ray."""
+    lateral_axis = 1 if abs(center[1]) > abs(center[2]) else 2
+    distance, shares = as_int(coverage[site, patch]), np.ones(2)
+    for step in range(U_DOWN, V_UP + 1):
+        other, is_far = as_int(NEIGHBORS[site, step]), (center[lateral_axis] > 0) == (step & 1)
+        for _ in range(TILE_CELLS[0]):
+            gap = abs(measure_gap(coverage, other, patch, distance))
+            if gap >= CELL_UNITS:
+                break
+            if gap > _MAX_SHEET_GAP:  # The camera may be in the plane of a slope.
+                return False
+            if step >> 1 == lateral_axis:
+                shares[as_int(is_far)] += (2 * is_far - 1) / abs(center[lateral_axis])
+            other = as_int(NEIGHBORS[other, step])
+    near, far = max(shares[0], _MIN_SHEET_SHARE), shares[1]
+    first = _project_point(camera, _Z_AXIS, (center[0], near * center[1], near * center[2]))
+    last = _project_point(camera, _Z_AXIS, (center[0], far * center[1], far * center[2]))
+    length = max(abs(last[0] - first[0]), abs(last[1] - first[1]))
+    if abs(center[0]) < _MIN_SHEET_HEIGHT or not _MIN_SHEET_PIXELS <= length < pixels.shape[0]:
+        return False
+    for offset in range(-1, int(length) + 2):
+        row = first[0] + (last[0] - first[0]) * offset / length
+        column = first[1] + (last[1] - first[1]) * offset / length
+        pixel = _get_nearest_pixel(pixels, (row, column, first[2]))
+        end = _get_ray_end(camera, _Z_AXIS, pixel, int(row + 0.5), int(column + 0.5))
+        is_in_range = end[0] ** 2 + end[1] ** 2 + end[2] ** 2 < (camera[4, 2] - _REACH) ** 2
+        is_near = is_in_range and _get_depth(camera, pixel) < last[2] + 2 * _REACH
+        if is_near and abs(end[0]) < abs(center[0]) + _HALF_THICKNESS:
+            return False
+    return True
+
+
 @compile_inline_kernel
 def _add_votes(score: int, votes: int) -> int:
     return max(MIN_SCORE, min(MAX_SCORE, score + min(votes, _MAX_FRAME_SCORE)))
@@ -427,7 +470,14 @@ def vote_on_patches(
                     coverage, ray_count = scatter_patches(patches), ray_count + scatter_ray_count
                 is_edge_on, is_wide = _measure_sheet(coverage, site, patch, center)
                 is_changed = cell_flags[cell] & IS_CHANGED != 0
-                if is_edge_on and not (is_open and axis == _Z_AXIS and is_changed):
+                if is_edge_on and is_open and axis == _Z_AXIS:
+                    is_edge_on = not is_changed
+                    if is_edge_on and is_wide and is_mapped and not is_behind:
+                        is_edge_on = not _is_sheet_missing(
+                            pixels, camera, coverage, site, patch, center
+                        )
+                        ray_count += 8
+                if is_edge_on:
                     if is_floor and is_open and is_wide and record["drop_score"] < DOUBT_SCORE:
                         record["drop_score"] = max(record["drop_score"], 0)
                         drop_votes = min(DOUBT_SCORE // 3, DOUBT_SCORE - record["drop_score"])
