@@ -18,7 +18,7 @@ def list_write_times(swarm, node_id):
 
 def list_unverified_scouts(swarm):
     """Return the ids of the scouts that the tablet shows as not mapping."""
-    names = {drone["name"] for drone in read_status(swarm)["drones"] if drone["is_lost"]}
+    names = {drone["name"] for drone in read_status(swarm)["drones"] if not drone["is_verified"]}
     return [scout for scout in swarm.scout_ids if swarm.plan.get_node_name(scout) in names]
 
 

@@ -8,6 +8,7 @@ from playwright.sync_api import expect
 
 from testbed.browser import serve_live_map
 from testbed.localization.flights import displace_scout
+from testbed.viewer.status_overrides import override_status
 from testbed.viewer.swarm import build_small_world
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.viewer.exports import export_map
@@ -56,3 +57,20 @@ def test_pdf_shows_the_uncertainty_and_the_lost_scout(drifted_run, tmp_path):
     assert "may be off by up to" in text
     assert "lost their position and are not mapping: 1" in text
     assert text.count("±") > 20
+
+
+def test_page_tells_an_unverified_scout_from_a_lost_one(open_page, live_url):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    *others, unverified, lost = status["drones"]
+    status["drones"] = [
+        *others,
+        {**unverified, "is_verified": False},
+        {**lost, "is_verified": False, "is_lost": True},
+    ]
+    expect(tablet.page.locator("#roster-summary")).to_contain_text("1 lost, 1 unverified")
+    tablet.page.tap("#roster-summary")
+    panel = tablet.page.locator("#tool-panel")
+    expect(panel).to_contain_text(f"Position lost, not mapping: 1{lost['name']}")
+    expect(panel).to_contain_text(f"Position unverified, not mapping yet: 1{unverified['name']}")
+    tablet.page.unroute_all(behavior="wait")

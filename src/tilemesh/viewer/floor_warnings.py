@@ -93,6 +93,8 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         )
     if lost_count := sum(drone.is_lost for drone in drones):
         warnings.append(f"Scouts that have lost their position and are not mapping: {lost_count}.")
+    if unverified_count := sum(not drone.is_verified for drone in drones) - lost_count:
+        warnings.append(f"Scouts with an unverified position, not mapping: {unverified_count}.")
     uncertainty_m = compute_floor_uncertainty(tablet_map.grid, snapshot, floor)
     if uncertainty_m > BASE_UNCERTAINTY_M:
         condition = ", if the odometry is as declared"

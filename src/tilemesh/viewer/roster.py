@@ -21,8 +21,10 @@ class HeardDrone:
     """Mission time at which the drone was last heard, at `position`."""
     is_recent: bool
     """The drone is in contact. Otherwise it is silent."""
+    is_verified: bool
+    """Otherwise it writes nothing."""
     is_lost: bool
-    """Its pose is unverified, so it writes nothing."""
+    """It is unverified because its frames contradict each other or the map."""
     is_replica: bool
     flight_s: float | None
     """The flight time that it has left, rounded down to 10 s. None if long or not reported."""
@@ -56,7 +58,8 @@ def build_roster(layout: MapLayout, snapshot: Snapshot) -> Roster:
             find_floor_index(layout, report.position[2]),
             report.t,
             snapshot.t - report.t <= layout.silence_timeout_s,
-            report.pose_state is not PoseState.VERIFIED or report.name in lost_s,
+            report.pose_state is PoseState.VERIFIED and report.name not in lost_s,
+            report.pose_state is PoseState.LOST or report.name in lost_s,
             report.name.startswith("replica"),
             _get_flight_time(report.flight_code),
             report.flight_code is not None

@@ -75,8 +75,10 @@ class DronePosition(ApiModel):
     """Mission time at which the drone was last heard, at `position`."""
     is_recent: bool
     """The drone is in contact. Otherwise the tablet has not heard it since `t`."""
+    is_verified: bool
+    """False after a restart or a jump, until the map confirms its pose. It writes nothing then."""
     is_lost: bool
-    """Its frames contradict the map, so it writes nothing, and `position` is unreliable."""
+    """It is unverified because its frames contradict the map, so `position` is unreliable."""
     is_replica: bool
     """It stores tiles. Saving needs two of them."""
     is_landed: bool

@@ -47,7 +47,7 @@ function describeVisit(region) {
   if (!state.status.can_save || state.status.stalled_regions.some(overlapsRegion)) {
     return ["bad", "Nothing that a scout sees there can be saved."];
   }
-  const scouts = drones.filter((drone) => drone.is_recent && !drone.is_relay && !drone.is_lost);
+  const scouts = drones.filter((drone) => drone.is_recent && !drone.is_relay && drone.is_verified);
   if (!scouts.length) return ["bad", "Nobody can go: no scout is in contact."];
   if (scouts.every((drone) => drone.flight_s === 0)) {
     return ["bad", "Nobody can go: the scouts' batteries are spent."];

@@ -41,22 +41,26 @@ function createGroup(variant, title, drones) {
 
 export function createRosterTool() {
   const label = createElement("span", { id: "roster-summary" }, "Drones");
-  const groups = Array.from({ length: 7 }, () => createStack());
-  const [lost, diskFailure, frameless, silent, unheard, spent, recent] = groups;
+  const groups = Array.from({ length: 8 }, () => createStack());
+  const [lost, unverified, diskFailure, frameless, silent, unheard, spent, recent] = groups;
   watchState(["tool"], () => updateState({ selectedDrone: null }));
   watchState(["status", "tool"], () => {
     if (!state.status) return;
     const { drones, unheard_drones: names } = state.status;
     const recentDrones = drones.filter((drone) => drone.is_recent);
     const lostDrones = recentDrones.filter((drone) => drone.is_lost);
+    const unverifiedDrones = recentDrones.filter((drone) => !drone.is_verified && !drone.is_lost);
     const spentDrones = recentDrones.filter((drone) => drone.flight_s === 0);
     label.textContent =
       `Drones: ${recentDrones.length} of ${drones.length + names.length}` +
       (lostDrones.length ? `, ${lostDrones.length} lost` : "") +
+      (unverifiedDrones.length ? `, ${unverifiedDrones.length} unverified` : "") +
       (spentDrones.length ? `, ${spentDrones.length} spent` : "");
     if (state.tool !== "roster") return;
     const silentDrones = drones.filter((drone) => !drone.is_recent);
     updateChildren(lost, createGroup("warning", "Position lost, not mapping", lostDrones));
+    const unverifiedTitle = "Position unverified, not mapping yet";
+    updateChildren(unverified, createGroup("warning", unverifiedTitle, unverifiedDrones));
     const { is_roster_complete: isComplete } = state.status;
     const unheardTitle = `${isComplete ? "Not heard" : "Unknown"} since ${describeListeningStart()}`;
     const [variant, title] = isComplete ? ["bad", "Silent"] : ["warning", unheardTitle];
@@ -67,7 +71,7 @@ export function createRosterTool() {
         createCard("warning", `${unheardTitle}: ${names.length}`, createHint(names.join(", "))),
     );
     updateChildren(spent, createGroup("warning", "Battery spent, radio on", spentDrones));
-    const locatedDrones = recentDrones.filter((drone) => !drone.is_lost);
+    const locatedDrones = recentDrones.filter((drone) => drone.is_verified);
     const impairedDrones = locatedDrones.filter((drone) => drone.is_impaired);
     const impairedReplicas = impairedDrones.filter((drone) => drone.is_replica);
     const impairedScouts = impairedDrones.filter((drone) => !drone.is_replica);
