@@ -17,8 +17,9 @@ from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
 ERRORS = [(0, 0, 0), (0.5, 0, 5), (1.2, 0, 0), (2.5, 0, 0), (0, 0, 15), (0, 1, 0)]
-ERRORS += [(5, 0, 0), (7.5, 0, 0), (0, 3, 0), (0, 0, 40), (0, 0, 90), (0, 0, 180)]
-"""Horizontal metres, vertical metres and degrees. The second list is beyond the search."""
+ERRORS += [(5, 0, 0), (7.5, 0, 0), (0, 0, 40), (0, 0, 90), (0, 0, 180)]
+ERRORS += [(0, 3, 0), (0, -3, 0), (0, 6, 0), (0, -6, 0)]
+"""Horizontal metres, vertical metres and degrees. The later lists are beyond the search."""
 
 
 def main():

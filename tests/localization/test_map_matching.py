@@ -57,6 +57,24 @@ def test_error_beyond_the_search_range_gives_no_wrong_pose(mapped, start, offset
     count_verified(list_outcomes(mapped, start, offset_m, yaw_deg, timeout_s=20))
 
 
+@pytest.mark.parametrize("rise_m", [-3, 3])
+def test_scout_that_is_one_floor_off_is_not_verified(mapped, rise_m):
+    assert count_verified(list_outcomes(mapped, "restart", (0, 0, rise_m), timeout_s=20)) == 0
+
+
+def test_floors_that_look_the_same_verify_no_restarted_scout(mapped, monkeypatch):
+    """Every floor gets the views of the scout's own, so that nothing tells them apart."""
+    node_id, grid, get_view = mapped.scout_ids[0], mapped.world.grid, mapped.get_view
+    assert mapped.fly_scout(node_id, "restart", 40, timeout_s=20).delay_s < math.inf
+    layer = int(mapped.world.flight_plan.flights[node_id].get_position(40)[2] // 3)
+
+    def get_repeated_view(tile):
+        return get_view(grid.get_tile_id(*grid.get_tile_index(tile)[:2], layer))
+
+    monkeypatch.setattr(mapped, "get_view", get_repeated_view)
+    assert mapped.fly_scout(node_id, "restart", 40, timeout_s=20).delay_s == math.inf
+
+
 def test_map_from_drifting_odometry_verifies_restarted_scouts():
     mapped = MappedWorld(build_flight_world(*NOISE, *DRIFT, "seed=42"), 60)
     assert count_verified(list_outcomes(mapped, "restart")) >= 3

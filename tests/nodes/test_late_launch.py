@@ -24,3 +24,12 @@ def test_scout_at_a_mapped_entrance_is_not_verified_by_its_first_read(start_swar
     swarm = start_swarm(*FULL_SENSOR, "swarm.navigation=explore", "duration_s=90", fault)
     swarm.run_for(58)
     assert sum(not get_pose_status(swarm, scout)["is_verified"] for scout in swarm.scout_ids) == 1
+
+
+def test_lone_scout_that_boots_late_at_an_unmapped_entrance_is_not_verified(start_swarm):
+    """Odometry that has restarted elsewhere reports the same position."""
+    fault = 'faults=[{kind = "crash", target = "scouts", count = 1, at_s = 0, duration_s = 13}]'
+    swarm = start_swarm(*FULL_SENSOR, "swarm.navigation=explore", "swarm.drones=4", fault)
+    swarm.run_for(25)
+    assert swarm.read_history("read")
+    assert not get_pose_status(swarm, swarm.scout_ids[0])["is_verified"]

@@ -84,6 +84,6 @@ of 0.15 and 0.25 m. The exact scouts were never corrected, and 99.9% of the map 
 
 ## What remains
 
-Errors beyond the search range can fit. A restart exactly one floor off is verified in half to two thirds of the cases, since
+Errors beyond the search range could fit, until [the depth images were compared too](unique-matches.md). A restart exactly one floor off was verified in half to two thirds of the cases, since
 the generated floors share their stairwells and outer walls. One 7.5 m off, the columns' spacing, is in 4 of 60. Reading the
 floors above and below would exclude only those that are mapped, and would stall sound scouts wherever floors are alike. Not built.

@@ -20,8 +20,8 @@ _MAX_DISTANCE_M: Final = 1e5
 _TRACKING_INTERVAL_S: Final = 0.3
 _MAX_LAUNCH_FLOWN_S: Final = 5.0
 """A boot in flight this long after the launch is a restart."""
-_ENTRANCE_RADIUS_M: Final = 2.0
-"""Also the height of the entrance's point above a drone that stands on the ground."""
+_ENTRANCE_HEIGHT_M: Final = 2.0
+"""Of the entrance's point above a drone that stands on the ground, at most."""
 _MAX_CALL_OPERATIONS: Final = 60e6
 """A slow chip reads no position for as long as this takes."""
 
@@ -38,9 +38,6 @@ class CorrectedPlatform:
         is_flying = state.phase is FlightPhase.FLYING
         self._start_flight_m = plan.navigation.speed_m_s * flown_s * is_flying
         """The farthest that the drone may have flown before `_start_position`."""
-        is_at_entrance = math.dist(position, plan.entrance) < _ENTRANCE_RADIUS_M
-        self._may_be_late_launch = is_at_entrance and not (self._is_launch or state.has_autopilot)
-        """Odometry that restarts reports the entrance too, but the entrance is mapped by then."""
         self._entrance_tile = int(locate_cells(plan.grid, np.array([plan.entrance]))[0][0])
         self._has_read_entrance = self._entrance_tile < 0
         self.has_restarted_before_map = False
@@ -135,8 +132,6 @@ class CorrectedPlatform:
             and localizer.is_in_unmapped_space
         ):
             self.has_restarted_before_map = True
-            if self._may_be_late_launch:
-                localizer.accept_launch()
 
     def _classify_start(self) -> StartKind:
         if not self._is_launch:
@@ -145,7 +140,7 @@ class CorrectedPlatform:
         x, y, z = np.subtract(self._start_position, self._plan.entrance).tolist()
         is_surveyed = math.hypot(x, y) <= navigation.surveyed_radius_m + self._start_flight_m
         is_surveyed &= (
-            abs(z) <= max(_ENTRANCE_RADIUS_M, navigation.surveyed_radius_m) + self._start_flight_m
+            abs(z) <= max(_ENTRANCE_HEIGHT_M, navigation.surveyed_radius_m) + self._start_flight_m
         )
         return "surveyed" if is_surveyed or not navigation.has_continuous_poses else "unsurveyed"
 

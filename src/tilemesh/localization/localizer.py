@@ -275,10 +275,6 @@ class Localizer:
         is_unmapped = self._verifier is not None and not self._verifier.has_views
         return is_unmapped and not self.list_match_tiles(-math.inf)
 
-    def accept_launch(self) -> None:
-        """Take the restart for a late launch from the surveyed position."""
-        self._end_verification()
-
     def list_thinned_points(self) -> Records:
         return relocalization.thin_points(self._select_points())
 
@@ -299,7 +295,10 @@ class Localizer:
     def _start_verification(self, doubt_s: float, trusted_s: float) -> PoseVerifier:
         """Match only the points from `doubt_s` on, since earlier ones may have another error."""
         if self._verifier is None:
-            self._verifier = PoseVerifier(self._grid, self._charge_operations)
+            height_m = math.nan if self._position is None else self._position[2]
+            self._verifier = PoseVerifier(
+                self._grid, self._levels_m, height_m + self.correction_m[2], self._charge_operations
+            )
             self._query_s, self.trusted_s = doubt_s, trusted_s
         else:
             points = self._select_points()
@@ -322,8 +321,7 @@ class Localizer:
         """Become lost, and discard the doubtful points, whose error differs from the next ones'."""
         self.is_lost, self._conflict_s = True, min(self._conflict_s, trusted_s + _EPSILON_S)
         self._points["direction"][self._points["seen_s"] >= self._conflict_s] = -1
-        verifier = self._start_verification(self._conflict_s, now - _MAX_DETECTION_DELAY_S)
-        verifier.is_turned |= self._motion_check.is_turn
+        self._start_verification(self._conflict_s, now - _MAX_DETECTION_DELAY_S)
         self._query_s = now - _EPSILON_S
         self._wrong_motion_count += not self._motion_check.is_unexplained
 
@@ -362,6 +360,8 @@ class Localizer:
             self.uncertainty_m,
             now,
         )
+        if self._verifier:
+            self._verifier.depths.add_frame(image, camera, rotation)
         if image.depth.size <= coarse_points.MAX_PIXEL_COUNT:
             self._charge_operations(coarse_points.PIXEL_OPERATIONS * image.depth.size)
             blocks = coarse_points.extract_blocks(image)

@@ -87,10 +87,8 @@ class MotionCheck:
         """Whether depths since the last checked frame favour flight without refuting a jump."""
         self.noise = 0.0, 0.0
         """Of one frame's position and attitude, which the owner estimates."""
-        self.is_turn = False
-        """Whether a turn explained the latest wrong pose better than any translation."""
         self.is_unexplained = False
-        """No motion explained it, so a moving object may have caused its conflicts."""
+        """No motion explained the latest wrong pose, so a moving object may have caused it."""
         self.nbytes = self._frames.nbytes
 
     def mark_step_unverified(self) -> None:
@@ -122,7 +120,6 @@ class MotionCheck:
             trusted_s = self._turn_check.check_frame(
                 grids, self._times_s, (depth, projection, unprojection), self.noise[1]
             )
-            self.is_turn = trusted_s is not None
         self.is_unexplained = False
         if trusted_s is None and self._unverified_count:
             trusted_s = self._verify_step(latest, offsets, image)
@@ -232,7 +229,6 @@ class MotionCheck:
         is_explained = is_resolved & (counts[:, 0] > agreement_count + min_gain_count)
         if not is_explained.any() or is_resolved[_IS_JITTER].any():
             return None
-        self.is_turn = bool(_CANDIDATES[np.argmax(counts[:, 0] * is_explained), 3])
         return index
 
 

@@ -1,7 +1,8 @@
 """Decides when the map has confirmed an unverified pose, and which tiles that needs.
 
-The odometry's own pose is confirmed by a unique match of frames that span some seconds. Any other
-pose is only a candidate, until the frames that follow its match give the same pose by themselves.
+Planes give a candidate. Unless it is the odometry's own pose, the frames that follow its match must
+give the same pose by themselves. Then the depth images must not contradict the map at that pose,
+and must tell it from the same pose on other floors.
 
 An error from before a restart may end at a later discontinuity. So the points between the two
 need a match of their own, or else their samples are discarded.
@@ -13,18 +14,27 @@ from typing import Final, NamedTuple
 import numpy as np
 
 from tilemesh.localization import relocalization
-from tilemesh.localization.consistency import MAX_GAP_M, POINT_DTYPE
+from tilemesh.localization.consistency import POINT_DTYPE
+from tilemesh.localization.depth_history import DepthAgreement, DepthHistory
+from tilemesh.localization.planes import Doubles
 from tilemesh.localization.scan_matching import PoseShift, Reference, locate_cells
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.protocol.geometry import TileGrid
 
 _SEARCH_INTERVAL_S: Final = 1.4
-_MIN_TURN_RAD: Final = math.radians(2.5)
-_FAR_SHIFT_M, _FAR_CONFIRMATION_S = 1.0, 7.0
-"""So far away, the next bay of the building may fit, until the scout has flown on."""
+_MAX_CONFLICT_COUNT, _MAX_CONFLICT_FRACTION = 4, 0.005
+"""Outliers and edges explain this many conflicts, plus this fraction of the agreeing cells."""
+_FAR_SHIFT_M: Final = 1.0
+"""Of thousands of poses, some fit a small area by chance. The odometry's pose is a single one."""
+_LARGE_AREA_COUNT: Final = 600
+"""In agreeing cells, about 150 square metres: more than one bay or stairwell, which repeat."""
+_RIVAL_COUNT: Final = 2
+"""The nearest other floors are compared. Only a large area excludes the rest."""
+_MAX_RIVAL_FRACTION: Final = 0.6
 _MAX_VIEW_BYTES: Final = 40_000
-_TILE_COUNT, _EARLIER_TILE_COUNT = 9, 4
+"""For the search, and as many again for the other floors."""
+_TILE_COUNT, _EARLIER_TILE_COUNT, _RIVAL_TILE_COUNT = 9, 4, 7
 """Those with the most points on walls."""
 _MIN_READ_INTERVAL_S: Final = 8.0
 _MAX_READ_INTERVAL_S: Final = 64.0
@@ -42,9 +52,23 @@ class Match(NamedTuple):
 class PoseVerifier:
     """Exists while a pose is unverified."""
 
-    def __init__(self, grid: TileGrid, charge_operations: ChargeOperations) -> None:
+    def __init__(
+        self,
+        grid: TileGrid,
+        levels_m: Doubles,
+        verified_height_m: float,
+        charge_operations: ChargeOperations,
+    ) -> None:
+        """`verified_height_m` is that of the last verified pose, or NaN if there was none."""
         self._grid, self._charge_operations = grid, charge_operations
+        self._levels_m, self._verified_height_m = levels_m, verified_height_m
         self._views: dict[int, TileView] = {}
+        self._rival_views: dict[int, TileView] = {}
+        """Of `_rival_tiles`, which no search uses."""
+        self._search_tiles: set[int] = set()
+        self._rival_tiles: list[int] = []
+        """Those in sight at the latest candidate, if it were on another floor."""
+        self.depths = DepthHistory(charge_operations)
         self._view_bytes = 0
         self._reads: dict[int, tuple[float, float]] = {}
         """By tile in sight that has been read: when it is due again, and after what interval."""
@@ -55,13 +79,11 @@ class PoseVerifier:
         """The spans between discontinuities that need a match of their own, and have none."""
         self._search_s = self._searched_frame_s = -math.inf
         self._has_new_views = False
-        self.is_turned = False
-        """The depth images have shown a wrong yaw, which may be outside the search's range."""
 
     @property
     def nbytes(self) -> int:
         read_bytes = _READ_ENTRY_BYTES * len(self._reads)
-        return self._view_bytes + read_bytes + self._earlier_points.nbytes
+        return self._view_bytes + read_bytes + self._earlier_points.nbytes + self.depths.nbytes
 
     @property
     def has_views(self) -> bool:
@@ -70,7 +92,7 @@ class PoseVerifier:
 
     def record_discontinuity(self, unmatched_points: Records | None) -> None:
         """`unmatched_points` are those since the last one, if they need a match of their own."""
-        self._candidate = None
+        self._candidate, self.depths = None, DepthHistory(self._charge_operations)
         if unmatched_points is not None:
             self.unmatched_span_count += 1
             self._earlier_points = relocalization.thin_points(unmatched_points)
@@ -78,24 +100,30 @@ class PoseVerifier:
     def list_due_tiles(self, now: float, points: Records) -> list[int]:
         """Return the tiles to read for a match of `points`. With `now` -inf, only unread ones."""
         tiles, earlier_tiles = self._rank_tiles(points), self._rank_tiles(self._earlier_points)
-        seen_tiles = {*tiles, *earlier_tiles}
+        seen_tiles = {*tiles, *earlier_tiles, *self._rival_tiles}
         self._reads = {tile: read for tile, read in self._reads.items() if tile in seen_tiles}
+        tiles = tiles[:_TILE_COUNT] + earlier_tiles[:_EARLIER_TILE_COUNT]
+        self._search_tiles = set(tiles)
+        for tile in self._search_tiles & self._rival_views.keys():
+            self._views[tile] = self._rival_views.pop(tile)
         return [
             tile
-            for tile in dict.fromkeys(tiles[:_TILE_COUNT] + earlier_tiles[:_EARLIER_TILE_COUNT])
+            for tile in dict.fromkeys(tiles + self._rival_tiles)
             if tile not in self._reads or now >= self._reads[tile][0]
         ]
 
     def record_view(self, now: float, tile: int, view: TileView) -> None:
+        self._has_new_views |= tile not in self._reads
         interval_s = 2 * self._reads[tile][1] if tile in self._reads else _MIN_READ_INTERVAL_S
         self._reads[tile] = now + interval_s, min(interval_s, _MAX_READ_INTERVAL_S / 2)
-        views = self._views
+        is_rival = tile in self._rival_tiles and tile not in self._search_tiles
+        views = self._rival_views if is_rival and tile not in self._views else self._views
         views.pop(tile, None)
         if view.codes.site_count:
             views[tile], self._has_new_views = view, True
-        while (view_bytes := sum(view.nbytes for view in views.values())) > _MAX_VIEW_BYTES:
+        while _count_view_bytes(views) > _MAX_VIEW_BYTES:
             del views[next(iter(views))]
-        self._view_bytes = view_bytes
+        self._view_bytes = _count_view_bytes(self._views) + _count_view_bytes(self._rival_views)
 
     def is_search_pending(self, frame_s: float) -> bool:
         """Return whether there are views, or frames up to `frame_s`, that no search has used."""
@@ -121,20 +149,46 @@ class PoseVerifier:
             self.unmatched_span_count -= 1
         if (shift := relocalization.search_pose(reference, points)) is None:
             return None
-        if relocalization.is_unmoved(shift):
-            return Match(shift, is_moved=False)
-        # After a turn by a right angle, a translation often aligns other walls.
-        is_translation = abs(shift.yaw_rad) < _MIN_TURN_RAD
-        if self.is_turned and is_translation and math.hypot(*shift.translation) > MAX_GAP_M:
-            return None
-        if not (self._candidate and relocalization.is_same_pose(shift, self._candidate[1])):
-            self._candidate = frame_s, shift
-        is_far = math.hypot(*shift.translation) > _FAR_SHIFT_M
-        if is_far and frame_s < self._candidate[0] + _FAR_CONFIRMATION_S:
-            return None
-        later_points = points[points["seen_s"] > np.float32(self._candidate[0])]
-        is_confirmed = relocalization.confirm_pose(reference, later_points, shift)
-        return Match(shift, is_moved=True) if is_confirmed else None
+        if is_moved := not relocalization.is_unmoved(shift):
+            if not (self._candidate and relocalization.is_same_pose(shift, self._candidate[1])):
+                self._candidate = frame_s, shift
+            later_points = points[points["seen_s"] > np.float32(self._candidate[0])]
+            if not relocalization.confirm_pose(reference, later_points, shift):
+                return None
+        return Match(shift, is_moved) if self._is_unique(points, trusted_points, shift) else None
+
+    def _is_unique(self, points: Records, trusted_points: Records, shift: PoseShift) -> bool:
+        """Return whether the depth images fit `shift`, and tell it from the other floors."""
+        views = self._rival_views | self._views
+        reference = Reference(self._grid, views, relocalization.thin_points(trusted_points))
+        own = self.depths.compare_frames(reference, shift)
+        is_large = own.agreement_count >= _LARGE_AREA_COUNT
+        if _is_refuted(own) or (math.hypot(*shift.translation) > _FAR_SHIFT_M and not is_large):
+            return False
+        is_unique, self._rival_tiles = True, []
+        rises_m = self._list_rival_rises(self.depths.height_m + shift.translation[2])
+        for rise_m in rises_m[:_RIVAL_COUNT]:
+            rival_shift = shift._replace(translation=np.add(shift.translation, (0, 0, rise_m)))
+            moved = points.copy()
+            moved["position"] = rival_shift.transform_points(points["position"])
+            tiles = self._rank_tiles(moved)[:_RIVAL_TILE_COUNT]
+            self._rival_tiles += tiles
+            rival = self.depths.compare_frames(reference, rival_shift)
+            if not (_is_refuted(rival) and rival.conflict_count > 2 * own.conflict_count):
+                # Only a floor that is hardly mapped there needs no refutation.
+                is_unique &= is_large and self._reads.keys() >= set(tiles)
+                is_unique &= rival.agreement_count < _MAX_RIVAL_FRACTION * own.agreement_count
+        return is_unique and (is_large or len(rises_m) <= _RIVAL_COUNT)
+
+    def _list_rival_rises(self, height_m: float) -> list[float]:
+        """Return the rises from `height_m` to the other floors, the smallest first.
+
+        A scout that is at the height of its last verified pose has not changed floors.
+        """
+        floor = max(int(np.searchsorted(self._levels_m, height_m)) - 1, 0)
+        rises_m = sorted(np.delete(self._levels_m - self._levels_m[floor], floor).tolist(), key=abs)
+        is_level = rises_m and abs(height_m - self._verified_height_m) < abs(rises_m[0]) / 2
+        return [] if is_level else rises_m
 
     def match_peer_points(self, points: Records, peer_points: Records) -> Match | None:
         """A shift would not say which of the two poses is wrong, so only agreement counts."""
@@ -146,3 +200,12 @@ class PoseVerifier:
         tiles = locate_cells(self._grid, points["position"][points["direction"] < 4])[0]
         tiles, counts = np.unique(tiles[tiles >= 0], return_counts=True)
         return list(map(int, tiles[np.argsort(-counts, kind="stable")]))
+
+
+def _is_refuted(agreement: DepthAgreement) -> bool:
+    max_count = _MAX_CONFLICT_COUNT + _MAX_CONFLICT_FRACTION * agreement.agreement_count
+    return agreement.conflict_count > max_count
+
+
+def _count_view_bytes(views: dict[int, TileView]) -> int:
+    return sum(view.nbytes for view in views.values())

@@ -49,12 +49,7 @@ _MAX_CONFLICT_FRACTION: Final = 0.15
 _MAX_WEAK_CONFLICT_FRACTION: Final = 0.3
 _MAX_RIVAL_FRACTION: Final = 0.75
 _MIN_REFUTING_COUNT: Final = 3
-_SLIDES_M: Final = np.outer((-1, 1), np.arange(1, 7.5, 0.5)).ravel()
-_MIN_SLIDE_FRACTION: Final = 0.3
 _MIN_SHIFT_SUPPORT: Final = 5.0
-_MIN_FAR_INLIER_FRACTION: Final = 0.35
-_MAX_FAR_CONFLICT_FRACTION: Final = 0.06
-"""Of thousands of poses, some fits by chance. The odometry's pose is a single one."""
 
 
 def search_pose(reference: Reference, points: Records) -> PoseShift | None:
@@ -90,9 +85,6 @@ def search_pose(reference: Reference, points: Records) -> PoseShift | None:
         offset_m = best.shift.translation - near_fit.shift.translation
         is_above = math.hypot(*offset_m[:2]) < _MAX_SAME_POSE[0]
         is_credible &= is_above or (_is_refuted(near_fit) and _is_refuted(unmoved_fit))
-        is_credible &= best.inlier_count >= _MIN_FAR_INLIER_FRACTION * len(walls)
-        is_credible &= best.conflict_count <= _MAX_FAR_CONFLICT_FRACTION * best.inlier_count
-        is_credible = is_credible and (is_above or not _may_slide(reference, points, best))
     return best.shift if is_credible else None
 
 
@@ -124,21 +116,6 @@ def _is_supported(fit: Fit) -> bool:
         and fit.conflict_count <= _MAX_CONFLICT_FRACTION * fit.inlier_count
         and fit.weak_conflict_count <= _MAX_WEAK_CONFLICT_FRACTION * fit.weak_support
     )
-
-
-def _may_slide(reference: Reference, points: Records, fit: Fit) -> bool:
-    """Return whether the true pose may be another one along the same walls.
-
-    That one gets no votes if the surfaces across those walls are not mapped there.
-    """
-    for distance_m in _SLIDES_M:
-        shift = fit.shift._replace(translation=fit.shift.translation + distance_m * fit.weak_axis)
-        if np.abs(shift.translation).max() <= _HALF_BIN_COUNT * _BIN_M:
-            rival = reference.fit_points(points, shift, NARROW_GATES_M[-1:])
-            is_refuted = rival.conflict_count >= fit.conflict_count + _MIN_REFUTING_COUNT
-            if not is_refuted and rival.inlier_count > _MIN_SLIDE_FRACTION * fit.inlier_count:
-                return True
-    return False
 
 
 def _is_refuted(fit: Fit) -> bool:

@@ -71,9 +71,8 @@ class Fit(NamedTuple):
     shift: PoseShift
     inlier_count: int
     conflict_count: float
-    weak_axis: Doubles
-    """The horizontal direction that the inliers fix least. The next two are along it."""
     weak_support: float
+    """Like the next one, along the horizontal direction that the inliers fix least."""
     weak_conflict_count: float
     vertical_support: float
     slab_conflict_count: int
@@ -126,7 +125,7 @@ class Reference:
         is_wall = points["direction"] < 4
         # A point in front of a patch may be an unmapped object, unless it is in free space.
         is_hidden = np.isfinite(residuals_m) & (residuals_m > _CONFLICT_GAPS_M[0])
-        is_free = self._are_free(moved) & self._are_free(moved - _CONFLICT_GAPS_M[0] * turned)
+        is_free = self.are_free(moved) & self.are_free(moved - _CONFLICT_GAPS_M[0] * turned)
         is_conflict = is_hidden | (is_free & (np.abs(residuals_m) > _CONFLICT_GAPS_M[0]))
         is_near = math.hypot(*shift.translation) < WIDE_GATES_M[0]
         facet_weight = _NEAR_FACET_WEIGHT if is_near else _FAR_FACET_WEIGHT
@@ -137,7 +136,6 @@ class Reference:
             shift,
             len(times_s),
             float(weights.sum()),
-            np.append(axes[:, 1], 0),
             1 / variances[1] - _DAMPING,
             float(weights @ (turned[:, :2] @ axes[:, 1]) ** 2),
             1 / covariance[2, 2] - _DAMPING,
@@ -146,7 +144,7 @@ class Reference:
             float(np.ptp(times_s)) if len(times_s) else 0.0,
         )
 
-    def _are_free(self, positions: Doubles) -> NDArray[np.bool_]:
+    def are_free(self, positions: Doubles) -> NDArray[np.bool_]:
         tiles, cells = locate_cells(self._grid, positions)
         is_free = np.zeros(len(positions), bool)
         for tile, view in self._views.items():

@@ -5,9 +5,12 @@ from dataclasses import replace
 import numpy as np
 
 from tilemesh.localization.consistency import POINT_DTYPE
+from tilemesh.localization.depth_history import DepthHistory
 from tilemesh.localization.localizer import Localizer
+from tilemesh.localization.planes import fit_windows
 from tilemesh.localization.relocalization import search_pose
-from tilemesh.localization.scan_matching import Reference
+from tilemesh.localization.scan_matching import PoseShift, Reference
+from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import TileGrid
@@ -34,4 +37,7 @@ def load_localization_kernels() -> None:
     view = model.build_view(state, Quality.GEOMETRY)
     localizer.record_view(3, 0, view)
     points = np.zeros(1, POINT_DTYPE)
-    search_pose(Reference(grid, {0: view}, points), points)
+    reference, depths = Reference(grid, {0: view}, points), DepthHistory(ignore_operations)
+    search_pose(reference, points)
+    depths.add_frame(fit_windows(frame), frame.position, np.eye(3))
+    depths.compare_frames(reference, PoseShift(frame.position, 0.0, np.zeros(3)))

@@ -57,8 +57,11 @@ class OfferTable:
         offers, center = self._offers, points["position"].mean(axis=0).tolist()
         offers.pop(source, None)
         if offers:
-            _, nearest = min(offers.values(), key=lambda entry: math.dist(entry[0], center))
-            self._context.send_message(now, source, nearest, TrafficClass.DELTA, key="points")
+            peer = min(offers, key=lambda scout: math.dist(offers[scout][0], center))
+            for scout, points_offer in ((source, offers[peer][1]), (peer, offer)):
+                self._context.send_message(
+                    now, scout, points_offer, TrafficClass.DELTA, key="points"
+                )
         if len(offers) == _OFFER_COUNT:
             del offers[next(iter(offers))]
         offers[source] = center, offer
