@@ -14,6 +14,7 @@ from tilemesh.nodes.coverage_messages import (
     measure_level,
 )
 from tilemesh.nodes.scout.evidence import PendingTile
+from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.protocol.messages import Quality, ReadReply
 
@@ -129,3 +130,29 @@ def test_empty_space_in_the_search_box_does_not_delay_writes(start_swarm):
     swarm = start_swarm("building.search_bounds=[[0, 0, 0], [120, 120, 21]]")
     swarm.run_for(30)
     assert swarm.read_history("ack")
+
+
+@pytest.mark.parametrize("kept_flag", ["is_contradicted", "is_backlog"])
+def test_scout_sheds_evidence_from_transit_instead_of_writing_it_early(start_swarm, kept_flag):
+    swarm = start_swarm(*TOWER)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    evidence = scout._evidence
+    swarm.wait_until(lambda: scout._is_attached and len(evidence.pending) >= 4)
+    while evidence.pack_buffer() or scout._appearance.store.release_bulk():
+        pass
+    own_tile, kept_tile, *transit_tiles = evidence.pending
+    for tile, pending in evidence.pending.items():
+        pending.is_transit, pending.is_contradicted = tile != own_tile, False
+    setattr(evidence.pending[kept_tile], kept_flag, True)
+
+    scout._available_memory_bytes = scout.get_memory_bytes() + _MEMORY_MARGIN_BYTES - 1
+    scout._enforce_memory_limit(swarm.now)
+    assert list(evidence.pending) == [own_tile, kept_tile, *transit_tiles[1:]]
+    assert not scout._schedule.is_memory_low(swarm.now)
+
+    while evidence.shed_transit_tile():
+        pass
+    assert list(evidence.pending) == [own_tile, kept_tile]
+    counts = evidence.get_sample_counts()
+    assert counts["shed"] > 0
+    assert counts.pop("observed") == sum(counts.values())

@@ -132,14 +132,15 @@ class Evidence:
         for tile in counts.tiles:
             pending = self.pending.get(tile)
             if pending is None:
-                pending = self.pending[tile] = PendingTile(now, now, now)
+                pending = self.pending[tile] = PendingTile(now, now, now, is_transit=is_transit)
             novelty_m2, pending.last_seen_s = self._store.get_novelty(tile), now
             growth_m2 = novelty_m2 - pending.novelty_m2
             if growth_m2 > 0:
                 pending.mean_seen_s += (now - pending.mean_seen_s) * growth_m2 / novelty_m2
             if growth_m2 >= _GROWTH_M2:
                 pending.grown_s = now
-            pending.novelty_m2, pending.is_transit = novelty_m2, is_transit
+            pending.novelty_m2 = novelty_m2
+            pending.is_transit &= is_transit
             pending.is_contradicted = self._store.is_contradicted(tile)
             pending.uncertainty_m = max(pending.uncertainty_m, uncertainty_m)
         return counts.visible_tiles
@@ -177,6 +178,18 @@ class Evidence:
             if is_stale and not (pending.novelty_m2 or pending.needs_read or self._keeps_redundant):
                 del self.pending[tile]
                 self._sample_counts["redundant"] += self._store.shed_samples(tile)
+                return True
+        return False
+
+    def shed_transit_tile(self) -> bool:
+        """Shed the oldest buffer that another scout will survey; return False if there is none.
+
+        A contradiction of the map stays, as does evidence from an outage or of a refused delta.
+        """
+        for tile, pending in self.pending.items():
+            is_needed = pending.is_contradicted or pending.is_backlog or pending.replaces
+            if pending.is_transit and not (is_needed or self._keeps_redundant):
+                self._shed_tile(tile)
                 return True
         return False
 

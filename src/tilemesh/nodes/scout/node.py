@@ -103,6 +103,7 @@ class Scout(MeshNode):
                 evidence.pack_buffer(_OPEN_BUFFER_COUNT)
                 or evidence.drop_redundant_tile(now)
                 or appearance.release_bulk()
+                or (self._is_attached and evidence.shed_transit_tile())
                 or self._verification.store.release_page(_OPEN_PAGE_COUNT)
                 or self._sightings.release_memory()
             ):

@@ -4,7 +4,7 @@ A batch costs about ten packets on each hop, whatever it carries. So evidence wa
 delay, in which the scout finishes a tile and finds others. Smaller gains, and gains in shards that
 the scout has left behind, wait longer: other scouts often map them meanwhile. No evidence is sent
 toward a shard whose replicas are still in flight, and evidence from transit waits until the
-scouts of its floor have had their turn. Every tile is written eventually.
+scouts of its floor have had their turn. Every tile that stays buffered is written eventually.
 """
 
 import math
