@@ -16,7 +16,7 @@ Three wrong answers had one cause: a time decided who a node was.
 | Question | Option | Outcome |
 |---|---|---|
 | Where the id travels | In the mesh's announcement | Rejected on paper. The mesh needs a node, a node needs its disk, and which disk is what the id decides. It would also cost bytes in every simulated mission |
-| | A 30-byte frame of the driver, with the site's key; all other frames use a key derived from the launch | Chosen. No byte changes in `run`, `simulate` and `node`, and another launch's frames fail authentication |
+| | A 30-byte frame of the driver, with the site's key; all other frames use a key derived from the launch | Chosen. No beacon is added to `run`, `simulate` and `node`, and another launch's frames fail authentication |
 | Which launches get an id | Only those after `"new"` | Rejected: a new copy of the plan on the tablet would continue the drones' bench test |
 | | Every launch of a tablet | Chosen. A replaced tablet out of range then draws an id by mistake, so only `"new"` may displace records, and a launch that nobody has joined yields |
 | Whose time | The tablet's, with corrections in both directions | Rejected: a restarted tablet knows only a lower bound, and a node cannot go back without a restart |
@@ -37,6 +37,15 @@ the scout never wrote. The platform now says how long the driver has been runnin
 ## Cost
 
 A tablet starts 2 s later if its clock is past 0. A restarted tablet now refuses queries for the tiles of an unreachable shard even after a quick restart.
+
+Simulated nodes send only one more request to each holder, which is enough to change a flight. On `field-demo` with `--stop-when-usable`, seeds 43 to 47 and 50:
+
+| | `time_to_usable_s` | MB sent by 80 s |
+|---|---|---|
+| Before | 55, 55, 65, 55, 75, 65 | 3.12, 3.34, 3.33, 3.62, 3.07, 3.68 |
+| After | 60, 100, 70, 50, 65, 60 | 3.59, 3.42, 3.16, 3.76, 3.39, 3.20 |
+
+In the run of 100 s, one floor stayed at a recall of 0.87 for 30 s; the cause was not traced. The fault search passed seeds 9770001 to 9770012, and the registers' search 7100 to 7129.
 
 ## Not changed
 
