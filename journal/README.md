@@ -8,6 +8,8 @@ Each area has two directories and an index of both.
 An entry describes the commit that was measured, so its paths and figures may be outdated. The current figures are in
 [docs/](../docs/performance.md).
 
+[Open work](open-work.md) lists what is missed, untried or newly found.
+
 | Area | Covers |
 |---|---|
 | [Model](model/README.md#decisions) | Tiles, sampling, merging, coding and appearance |

@@ -10,6 +10,8 @@ Drift correction and lost scouts.
 | [bends-and-slopes](decisions/bends-and-slopes.md) | Use a wall only once it has proved straight, and check each frame against the last seconds |
 | [straight-walls-and-lost-scouts](decisions/straight-walls-and-lost-scouts.md) | Mix in a filter with exactly straight walls, and give a lost scout no timeout |
 | [small-turns](decisions/small-turns.md) | Notice a small turn from the azimuths of walls that two frames both see |
+| [unique-matches](decisions/unique-matches.md) | A match must beat the other floors, by the raw depth images |
+| [verify-before-writing](decisions/verify-before-writing.md) | A pose is unverified until the map confirms it |
 
 ## Bugs
 
@@ -26,3 +28,4 @@ Drift correction and lost scouts.
 | [thin-level-sheets-make-scouts-lost](bugs/thin-level-sheets-make-scouts-lost.md) | Beside a thin shelf or a level grid of bars, exact scouts count as lost (open) |
 | [thin-stairs-made-scouts-lost](bugs/thin-stairs-made-scouts-lost.md) | With a coarse sensor, thin stairs made exact scouts lost for the rest of their flight |
 | [true-jump-taken-for-flight](bugs/true-jump-taken-for-flight.md) | A true jump of the odometry was taken for flight, and the scout wrote 2 m off |
+| [late-host-never-wrote](bugs/late-host-never-wrote.md) | A late host's scouts never wrote |

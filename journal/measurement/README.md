@@ -38,3 +38,4 @@ Scoring, audits, baselines and reports.
 | [sweep-mixed-extensions](bugs/sweep-mixed-extensions.md) | A resumed sweep mixed two versions of an extension, and refused the first release's sweeps |
 | [sweep-mixed-inputs](bugs/sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
 | [verdict-on-an-incomplete-directory](bugs/verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
+| [report-forgot-the-map-before-a-wipe](bugs/report-forgot-the-map-before-a-wipe.md) | The report forgot the map before a wipe, and named wrong causes |

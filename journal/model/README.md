@@ -14,6 +14,10 @@ Tiles, sampling, merging, coding and appearance.
 | [decoder](decisions/decoder.md) | Run the MLP only where a surface is extracted, to undo quantization and noise |
 | [codecs](decisions/codecs.md) | Code views and deltas with a range coder and a learned context network |
 | [merge-rule](decisions/merge-rule.md) | Train on a fetched base, and merge with that base as a prior |
+| [moved-surface](decisions/moved-surface.md) | Moved surface is found by mean residuals and steps, and replaced in one piece |
+| [observation-times-for-a-week](decisions/observation-times-for-a-week.md) | Observation times have 24 bits, and pay for the third byte only after 18 hours |
+| [undated-views](decisions/undated-views.md) | A cell on which an undated view and a delta disagree becomes unknown |
+| [verified-floor](decisions/verified-floor.md) | Walkable floor takes positive evidence from raw returns |
 
 ## Bugs
 

@@ -14,6 +14,8 @@ Links, medium access and routes.
 | [field-contention](decisions/field-contention.md) | Gossip and write less often on crowded channels (replaced) |
 | [transceiver](decisions/transceiver.md) | Let a transceiver acknowledge and retry, so that node code has no sub-millisecond deadline |
 | [shared-air](decisions/shared-air.md) | Run the whole air on one host, which the others reach over TCP |
+| [request-layer](decisions/request-layer.md) | One level of suspicion, and one place for timeouts |
+| [scoped-routes](decisions/scoped-routes.md) | Routes to the nearest relays only |
 
 ## Bugs
 

@@ -17,6 +17,8 @@ Write schedules, the feed and air time.
 | [packed-samples](decisions/packed-samples.md) | Pack a scout's waiting samples before shedding any |
 | [scale](decisions/scale.md) | What broke at 1,000 drones and on real machines, and what stops 10,000 |
 | [node-review](decisions/node-review.md) | Check the nodes' memory accounting against `tracemalloc`, and test outcomes, not timings |
+| [pushed-feed](decisions/pushed-feed.md) | The pushed feed |
+| [transit-evidence](decisions/transit-evidence.md) | Shed evidence from transit before it forces writes |
 
 ## Bugs
 

@@ -18,6 +18,10 @@ Consensus, placement, storage and recovery.
 | [replica-damage](decisions/replica-damage.md) | Checksum the format version, quarantine unknown files, and shrink the feed's cache under pressure |
 | [write-grants](decisions/write-grants.md) | Admit the writers of a hot tile by advisory grants, on shared bases |
 | [apply-cost](decisions/apply-cost.md) | Store, merge and code only what a delta changes |
+| [first-voters](decisions/first-voters.md) | Why a shard's first witnesses are not near its tiles |
+| [one-recovery-path](decisions/one-recovery-path.md) | One path for the operator's recovery |
+| [redo-log](decisions/redo-log.md) | A redo log beside the database replaces parity and page salvage |
+| [withheld-acknowledgements](decisions/withheld-acknowledgements.md) | Commit at once, and acknowledge only after the spread |
 
 ## Bugs
 
@@ -62,3 +66,7 @@ Consensus, placement, storage and recovery.
 | [unverified-wal](bugs/unverified-wal.md) | Damage outside the records accumulated unnoticed |
 | [vanished-outcome](bugs/vanished-outcome.md) | A vanished outcome record let a delta apply twice |
 | [zeroed-page-exceeded-the-parity](bugs/zeroed-page-exceeded-the-parity.md) | One damaged page held more log entries than parity could rebuild |
+| [beacons-and-replies-disagreed-on-a-floor](bugs/beacons-and-replies-disagreed-on-a-floor.md) | A shard withheld its acknowledgements for the whole mission |
+| [damaged-member-with-the-longest-log](bugs/damaged-member-with-the-longest-log.md) | A rebuilt member with the longest log blocked every election |
+| [full-flash-hid-the-saved-map](bugs/full-flash-hid-the-saved-map.md) | Replicas with full flash did not serve the map that they held |
+| [restoration-was-invisible-and-unbounded](bugs/restoration-was-invisible-and-unbounded.md) | Restoration was invisible to the drain, and unbounded in memory |

@@ -10,6 +10,7 @@ Drivers, hosts, clocks and commands.
 | [steered-flight](decisions/steered-flight.md) | Resolve each flight command into a complete leg, in shared memory and in a log that the scorer follows |
 | [kernel-cache](decisions/kernel-cache.md) | Key each cached kernel by everything that it embeds |
 | [first-start](decisions/first-start.md) | Compile kernels on all cores, and build the ground truth during the flight |
+| [launch-ids](decisions/launch-ids.md) | Launch ids, and mission time from beacons |
 
 ## Bugs
 

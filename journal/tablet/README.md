@@ -14,6 +14,9 @@ Plans, routes, markers, the page and exports.
 | [viewer-floor-plans](decisions/viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
 | [textured-views](decisions/textured-views.md) | Bake atlases for the nearest tiles, and ray-cast pictures on the server |
 | [viewer-routes](decisions/viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |
+| [observation-times](decisions/observation-times.md) | Observation times instead of "current" |
+| [operator-registers](decisions/operator-registers.md) | All operator state is one store of multi-value registers |
+| [volume-accounting](decisions/volume-accounting.md) | Progress accounts for the whole search box |
 
 ## Bugs
 
@@ -122,3 +125,11 @@ Plans, routes, markers, the page and exports.
 | [wipe-erases-radii-of-late-drift](bugs/wipe-erases-radii-of-late-drift.md) | A wipe erased the error radii if drift was proven after the last delta |
 | [wipe-forgot-a-silent-scout](bugs/wipe-forgot-a-silent-scout.md) | A wiped tablet trusted the tiles around a silent scout |
 | [wrong-measurements](bugs/wrong-measurements.md) | Measure overstated ledges, and outlived its map |
+| [collapse-ended-the-saving-of-markers](bugs/collapse-ended-the-saving-of-markers.md) | One collapse ended the saving of markers |
+| [conclusions-from-a-forgotten-past](bugs/conclusions-from-a-forgotten-past.md) | A wiped tablet drew conclusions from what it had forgotten |
+| [late-surface-announced-as-a-change](bugs/late-surface-announced-as-a-change.md) | Surface that was found late was announced as a change |
+| [lost-holder-was-never-removed](bugs/lost-holder-was-never-removed.md) | A destroyed holder was never removed, so later restarts ended all saving |
+| [lost-write-was-answered-as-saved](bugs/lost-write-was-answered-as-saved.md) | A write that the tablet's file had lost was answered as saved |
+| [page-removed-what-it-had-not-shown](bugs/page-removed-what-it-had-not-shown.md) | The page removed what it had not shown |
+| [recovered-region-was-called-healed](bugs/recovered-region-was-called-healed.md) | A recovered region was called healed |
+| [route-line-hid-its-warnings](bugs/route-line-hid-its-warnings.md) | A route's line showed one drop, no hazard, and a floor that it did not reach |

@@ -14,6 +14,7 @@ Fault searches, checkers and CI.
 | [restored-network-tests](decisions/restored-network-tests.md) | The mesh's weakened tests, and the faults that restoring them found |
 | [restored-replication-tests](decisions/restored-replication-tests.md) | The same for replication |
 | [restored-node-tests](decisions/restored-node-tests.md) | The same for the nodes |
+| [check-of-the-redesigns](decisions/check-of-the-redesigns.md) | An independent check of the redesigns |
 
 ## Bugs
 

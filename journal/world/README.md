@@ -16,6 +16,9 @@ Buildings, meshes, recordings and sensors.
 | [textures](decisions/textures.md) | One sampler for all true colours, and a flat colour from dense samples |
 | [sensor-rendering](decisions/sensor-rendering.md) | Rasterize sensor frames instead of casting rays |
 | [collapse-and-sensor-errors](decisions/collapse-and-sensor-errors.md) | Fit a collapse to the planned flights, and keep one ground truth per state of the building |
+| [declared-axis-and-unit](decisions/declared-axis-and-unit.md) | A mesh's axis and unit are declared, not inferred |
+| [declared-recording-axes](decisions/declared-recording-axes.md) | A recording's axes and units are declared, and geometry only vetoes |
+| [mesh-readers](decisions/mesh-readers.md) | Which code parses a mesh |
 
 ## Bugs
 
@@ -65,3 +68,5 @@ Buildings, meshes, recordings and sensors.
 | [upright-camera-in-a-narrow-room-refused](bugs/upright-camera-in-a-narrow-room-refused.md) | An upright camera in a narrow room was refused |
 | [valid-tf-trees-were-refused](bugs/valid-tf-trees-were-refused.md) | Bags with an inverted tf tree or a long mast were refused |
 | [year-taken-for-a-part-number](bugs/year-taken-for-a-part-number.md) | A year in a bag's name was taken for a part number |
+| [ordinary-recordings-misread](bugs/ordinary-recordings-misread.md) | Four ordinary kinds of recording lost frames, or were refused |
+| [robot-in-view](bugs/robot-in-view.md) | A robot's own bumper became obstacles along its track |
