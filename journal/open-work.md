@@ -12,11 +12,16 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 3. **"Observed at T" holds for 85% of a tile's surface.** After one collapse, 4.6 of 49.6 m² of fallen floor were still drawn in tiles that counted as seen.
 4. **A move of 0.1 m** is found on 96% of its area, but on 86% under drift, where one face of nine was wholly missed (not traced). Sunken floor can be drawn as
    a rise around it. No notice announces it; `field.replacements.list_moved_keys` is the input for one.
-5. **Storage:** a hole in the redo log together with damage to the database's first page loses entries that parity sometimes kept. The owner's identity is in
+5. **Two old disks can still elect a short log,** if they hold an earlier configuration with two members in sync and their quorum missed the later ones.
+   [The independent check](testing/decisions/check-of-the-redesigns.md#two-arguments) reproduced the loss on three of three seeds. Refusing it costs an operator's recovery
+   after each power cut on two copies; safety should win. Three-replica swarms never withhold acknowledgements, which is wrong once later sorties bring replicas.
+6. **Storage:** a hole in the redo log together with damage to the database's first page loses entries that parity sometimes kept. The owner's identity is in
    the redo frames' checksums, but not in the rows'. The annotations' salvage still parses `integrity_check`.
-6. **Clocks:** launch beacons exist only on the hardware API. `tilemesh node` still takes the launch's moment from the system clock, a host with a fast clock moves
+7. **Clocks:** launch beacons exist only on the hardware API. `tilemesh node` still takes the launch's moment from the system clock, a host with a fast clock moves
    the others forward, and a first boot within 30 s with exact odometry counts as a launch. "Resume or new launch" is an argument, not a question on the page.
-7. **Arguments that no second reader has confirmed:** the two undecidable pose cases in [unique matches](localization/decisions/unique-matches.md#what-remains).
+8. **Unverified floor has more errors than white floor had,** since the guesses are gone: its test bounds are four and seven times as high. It is no longer called walkable.
+9. **No second reader yet:** the two undecidable pose cases in [unique matches](localization/decisions/unique-matches.md#what-remains); the independent check's own fixes; the
+   changed tests of progress, launch ids and the input readers. Several hosts were not flown under faults after launch ids.
 
 ## Missed targets
 
@@ -42,6 +47,9 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 ## Stalls and failing search seeds
 
 - `testbed.faults.search --tall --seeds 7102`: after a collapse, the upper relays stay apart.
+- `--compound --seeds 9770007`, `9770012` and `9770037` stall, as does about one overlapping outage in four, also at dc459b5: the next fault comes before a silent voter is dropped.
+- After most collapses in low buildings, acknowledgements stay withheld for good. The run's summary says only "unanswered".
+- `field-demo` was usable only after 80 to 100 s on a few seeds; not traced.
 - `--seeds 9510002` acknowledged no delta. With the search's 8 x 6 pixels, a third of restarted scouts stay unverified.
 - If all drones of a tiny planned mission are down for its first 7 s, two scouts can offer their points to different replicas for ever, and the map never starts.
 - Identical floors keep a restarted scout unverified, which may affect `pollard`. One scout collided 0.4 s after its restart (four floors, seed 75).
@@ -51,6 +59,6 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 ## Tests and manual
 
 - Two network tests pass on only about five of eight random sequences, as at dc459b5. The zero limits of `test_map_safety.py` can fail after any change to flights.
-- `test_map_safety.py` allows more errors on *unverified* floor than it did on white floor, and the planned 16 x 12 restart test is weaker.
+- The planned 16 x 12 restart test is weaker: one of its four scouts verifies its pose, where all used to write.
 - Many test files are still named after incidents. The manual's pictures show the page before verified floor, and most figures in `docs/performance.md` and
   `docs/guarantees.md` other than `field`'s are of earlier code.

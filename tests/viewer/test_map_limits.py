@@ -1,4 +1,4 @@
-"""Wrong answers that plans and routes still give. The README lists them as known issues."""
+"""Wrong answers that plans and routes still give. See docs/known-issues.md."""
 
 import pytest
 
