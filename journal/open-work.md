@@ -60,5 +60,8 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 
 - Two network tests pass on only about five of eight random sequences, as at dc459b5. The zero limits of `test_map_safety.py` can fail after any change to flights.
 - The planned 16 x 12 restart test is weaker: one of its four scouts verifies its pose, where all used to write.
+- `test_hot_tiles[16-false]` is at its limit of 2% refusals. The search for `drop_slow_member` catches it on few seeds, and takes minutes if its first one misses.
+- The stairs that are seen edge-on no longer make a scout lost in their test, but nothing was aimed at that cause.
+- `test_messages.py` admits up to 2 kB of surface points that restarted scouts exchange, as an exception to "no samples leave a drone".
 - Many test files are still named after incidents. The manual's pictures show the page before verified floor, and most figures in `docs/performance.md` and
   `docs/guarantees.md` other than `field`'s are of earlier code.

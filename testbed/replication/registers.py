@@ -29,7 +29,7 @@ from tilemesh.viewer.annotations import AnnotationStore, DeletedMarkerError
 TABLET_IDS = (0, 2000)
 _STEP_S = 0.5
 _FAULT_WEIGHTS = {"crash": 1, "wipe": 2, "rollback": 1, "destroy": 1, "tablet": 2, "spare": 1}
-_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 3, "backup": 1, "compound": 2}
+_FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 3, "backup": 1, "compound": 2, "swap": 1}
 
 
 class _Plan(MissionPlan, frozen=True):
@@ -250,6 +250,8 @@ class _Workload:
         if kind == "compound":
             for part in ("wipe", "tablet", "partition"):
                 self.inject_fault(part)
+        elif kind == "swap":
+            self._swap_quorum(generator.sample(members, len(members)))
         elif kind in ("crash", "wipe", "rollback", "destroy"):
             for node_id in generator.sample(members, min(len(members), generator.randint(1, 3))):
                 self._fail_holder(node_id, kind)
@@ -272,6 +274,16 @@ class _Workload:
             self._old_databases = {
                 n: Cluster.create_database(d) for n, d in cluster.databases.items()
             }
+
+    def _swap_quorum(self, members):
+        """Write on a bare majority, and then let a new tablet reach only one of those, wiped."""
+        cluster, middle = self.cluster, len(members) // 2
+        cluster.isolated_ids = set(members[:middle])
+        self.write_marker()
+        cluster.run_for(3)
+        self._fail_holder(members[middle], "wipe")
+        cluster.isolated_ids = {*members[middle + 1 :], TABLET_IDS[1]}
+        cluster.restart_tablet(0)
 
     def _fail_holder(self, node_id, kind):
         cluster, loses_disk = self.cluster, kind in ("wipe", "rollback")

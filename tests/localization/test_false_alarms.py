@@ -52,7 +52,6 @@ def test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion(seed):
         assert not is_ever_lost(world, frames)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a line of rays misses the stairs")
 def test_long_flight_of_stairs_that_is_seen_edge_on_is_no_wrong_motion(tmp_path):
     layout = FieldLayout(replica_count=3, scout_count=2, floor_count=10, seed=3)
     check_case(Case(1, "floors", layout, duration_s=30, is_field=True), tmp_path)
