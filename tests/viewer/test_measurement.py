@@ -2,7 +2,9 @@ import numpy as np
 import pytest
 
 from testbed.viewer.box_maps import BoxMap
+from tilemesh.viewer.floor_plan import Space
 from tilemesh.viewer.measurement import resolve_end
+from tilemesh.viewer.tile_geometry import FLOOR
 
 
 def resolve_ends(building, *x_values):
@@ -39,6 +41,22 @@ def test_tap_on_unknown_ground_is_no_surface():
     building = BoxMap()
     building.erase_box((4, 6, 0), (6, 8, 6))
     assert [end.kind for end in resolve_ends(building, 2, 5)] == ["surface", "unknown"]
+
+
+def test_tap_on_an_unknown_rim_selects_the_edge_only_if_its_underside_is_mapped():
+    building = BoxMap(openings=[(4, 6, 5, 7)])
+    plan, rim = building.compute_plan(1), np.s_[8:16, 24:28]
+    plan.spaces[rim] = Space.UNKNOWN
+    building.volume.crossings[rim][:, :, 6:, FLOOR] = 0
+
+    def resolve_tap(x):
+        return resolve_end(building.volume, plan, (x, 6.5, 3.0), (5.2, 6.5, 3.0))
+
+    assert resolve_tap(3.8).kind == "edge"
+    assert resolve_tap(3.8).position[0] == pytest.approx(4, abs=0.02)
+    assert resolve_tap(3).kind == "unknown"
+    building.volume.crossings[rim][:, :, 4:, FLOOR] = 0
+    assert resolve_tap(3.8).kind == "unknown"
 
 
 def test_taps_on_a_platform_and_on_the_edge_of_stairs_have_their_heights():

@@ -51,23 +51,33 @@ def resolve_end(volume: Volume, plan: FloorPlan, tap: Vector, other_tap: Vector)
             # The mapped surface overhangs, so a ledge ends at its last probe line.
             index = np.searchsorted(offsets[:-1], offsets[index] + 0.51)
         return MeasurementEnd(ends[index].position, "edge")
+    if plan.spaces[_find_pixel(volume.grid, plan, np.array(tap[:2]))] == Space.UNKNOWN:
+        # An underside locates the edge of a slab, but not the surface on top of it.
+        return MeasurementEnd((tap[0], tap[1], plan.floor.level_m), "unknown")
     return tapped
+
+
+def _find_pixel(grid: TileGrid, plan: FloorPlan, point: NDArray[np.float64]) -> tuple[int, int]:
+    pixel = (point - grid.origin[:2]) // plan.pixel_m
+    i, j = np.clip(pixel, 0, np.subtract(plan.spaces.shape, 1))
+    return int(i), int(j)
 
 
 def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) -> MeasurementEnd:
     grid, level_m, (x_m, y_m) = volume.grid, plan.floor.level_m, point.tolist()
-    pixel = (point - grid.origin[:2]) // plan.pixel_m
-    i, j = np.clip(pixel, 0, np.subtract(plan.spaces.shape, 1)).astype(int)
-    if plan.spaces[i, j] == Space.UNKNOWN:
-        return MeasurementEnd((x_m, y_m, level_m), "unknown")
+    i, j = _find_pixel(grid, plan, point)
     column, line = volume.cells[i // PIXELS_PER_CELL, j // PIXELS_PER_CELL], volume.crossings[i, j]
     if plan.spaces[i, j] == Space.BLOCKED:
         return MeasurementEnd((x_m, y_m, _find_obstacle_top(grid, plan, column, line)), "surface")
-    if plan.spaces[i, j] != Space.HOLE:
+    if plan.spaces[i, j] in WALKABLE_SPACES:
         return MeasurementEnd((x_m, y_m, level_m + float(plan.elevation_m[i, j])), "surface")
     level_m += _find_rim_elevation(plan, i, j)
     layer = min(int((level_m + _LEVEL_TOLERANCE_M - grid.origin[2]) / grid.cell_m), len(column) - 1)
     floor, free_layer = probe_floor(column, line, layer, 0, SLAB_CELLS)
+    z_m = grid.origin[2] + floor * grid.cell_m
+    is_rim = z_m >= level_m - _LEVEL_TOLERANCE_M
+    if plan.spaces[i, j] == Space.UNKNOWN and not is_rim:
+        return MeasurementEnd((x_m, y_m, plan.floor.level_m), "unknown")
     if math.isnan(floor):
         # No cell of a narrow shaft is free, and it is open as far as its wall was seen.
         bottom = float(free_layer)
@@ -80,8 +90,6 @@ def _probe_point(volume: Volume, plan: FloorPlan, point: NDArray[np.float64]) ->
         return MeasurementEnd(
             (x_m, y_m, min(grid.origin[2] + bottom * grid.cell_m, level_m)), "unmapped_bottom"
         )
-    z_m = grid.origin[2] + floor * grid.cell_m
-    is_rim = z_m >= level_m - _LEVEL_TOLERANCE_M
     return MeasurementEnd((x_m, y_m, z_m), "surface" if is_rim else "bottom")
 
 
