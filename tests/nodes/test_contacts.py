@@ -87,6 +87,22 @@ def test_position_that_a_scout_delivers_from_another_floor_ends_no_silence():
     assert find_floors(contacts, 105) == {}
 
 
+def test_positions_that_relays_deliver_after_an_outage_end_no_silence():
+    contacts = ContactTable(PLAN, None)
+
+    def record_relay_report(t, relay, relay_z_m):
+        relay_z, scout_z = round(relay_z_m / POSITION_UNIT_M), round(7 / POSITION_UNIT_M)
+        entries = (relay, 0, 8, 8, relay_z, 0), (SCOUT, 3, 8, 8, scout_z, 0)
+        contacts.record_report(t, relay, PositionReport(entries))
+
+    for relay in (RELAY, RELAY + 1):
+        record_relay_report(45, relay, 7)
+    assert find_floors(contacts, 65) == {2: 45}
+    for t, relay, expected in [(83, RELAY, {2: 45}), (89, RELAY + 1, {2: 45}), (94, RELAY + 1, {})]:
+        record_relay_report(t, relay, 5)
+        assert find_floors(contacts, t) == expected
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -21,3 +21,12 @@ have left clears only when a scout has flown there. No message can show that a r
 
 **Tests.** `test_positions_that_a_relay_carries_out_of_a_floor_prove_no_contact` in `tests/nodes/test_contacts.py`, and
 `test_relay_flags_the_states_that_it_has_carried_to_another_floor` in `tests/nodes/test_position_reports.py`.
+
+## Two carried positions within the interval
+
+The flag described above no longer exists. After flights changed, the exploring page's floor 1 cleared at 93 s, 2 s before the end of its partition. A trace of each report showed
+two replicas that flew down and delivered, at 83 and 92 s, positions of one scout from 80.0 and 86.1 s. They were 6.1 s apart, so they
+counted as two in a row, although both were carried. The interval between positions says nothing of how they arrived.
+
+A report now ends no silence if the tablet has not heard its relay for half of the silence timeout. The relay's next report holds only
+positions that it received in contact. Nodes send the same as before. No other option was tried.

@@ -73,6 +73,9 @@ class ContactTable:
 
     def record_report(self, created_at: float, relay: int, report: PositionReport) -> None:
         plan = self._plan
+        # A relay that regains contact delivers positions that it received while it had none.
+        relay_report = self.positions.get(plan.get_node_name(relay))
+        is_after_outage = bool(relay_report and created_at - relay_report.t > self._timeout_s / 2)
         for node_id, age_s, x, y, z, code in report.positions:
             is_scout, received_at = node_id in plan.scout_ids, created_at - age_s
             if not (is_scout or node_id in plan.replica_ids):
@@ -94,7 +97,7 @@ class ContactTable:
                 bool(code & DroneFlag.IMPAIRED) and may_be_impaired,
                 PoseState(min(code // DroneFlag.POSE_UNVERIFIED, PoseState.LOST)),
             )
-            self._record_floor_contact(self.positions[name], previous)
+            self._record_floor_contact(self.positions[name], None if is_after_outage else previous)
             if not is_relay:
                 self.gateways[node_id] = relay
 
