@@ -32,6 +32,8 @@ _NEIGHBORHOOD_M: Final = (0.75, 0.75, 0.1, 0.5)
 """In the columns of a patch, so that a neighbour also has its direction."""
 _INTERIOR_COUNT: Final = 9
 """The patches in the neighbourhood of one that is not at an edge, which a ray may just miss."""
+_DEBRIS_RADIUS_M: Final = 2.0
+"""The horizontal distance from a new hole within which its debris lies."""
 
 
 class DepthAgreement(NamedTuple):
@@ -40,6 +42,8 @@ class DepthAgreement(NamedTuple):
     agreement_count: int
     conflict_count: int
     """Free cells in which two rays end, and cells of a slab that rays pass through."""
+    unexplained_count: int
+    """The conflicts that no collapse explains: all but holes in slabs and the debris under them."""
 
 
 class DepthHistory:
@@ -86,13 +90,18 @@ class DepthHistory:
         free_hits = np.concatenate(hits)
         for offset_m in _PADDING_M:
             free_hits = free_hits[reference.are_free(free_hits + offset_m)]
-        hit_counts = np.unique(free_hits // _CELL_M, axis=0, return_counts=True)[1]
+        cells, hit_counts = np.unique(free_hits // _CELL_M, axis=0, return_counts=True)
+        objects = (cells[hit_counts > 1] + 0.5) * _CELL_M
         slabs = patches[patches[:, DIRECTION_COLUMN] >= 4, :4]
-        hole_count = sum(
-            (np.abs(slabs - patch) < _NEIGHBORHOOD_M).all(axis=1).sum() >= _INTERIOR_COUNT
-            for patch in slabs[votes[patches[:, DIRECTION_COLUMN] >= 4] < -1]
+        hole_count, is_debris = 0, np.zeros(len(objects), bool)
+        for patch in slabs[votes[patches[:, DIRECTION_COLUMN] >= 4] < -1]:
+            if (np.abs(slabs - patch) < _NEIGHBORHOOD_M).all(axis=1).sum() >= _INTERIOR_COUNT:
+                hole_count += 1
+                x, y, z = (objects - patch[:3]).T
+                is_debris |= (np.hypot(x, y) < _DEBRIS_RADIUS_M) & (z < 0)
+        return DepthAgreement(
+            int((votes > 0).sum()), len(objects) + hole_count, int((~is_debris).sum())
         )
-        return DepthAgreement(int((votes > 0).sum()), int((hit_counts > 1).sum() + hole_count))
 
 
 @compile_kernel

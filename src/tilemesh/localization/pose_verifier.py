@@ -29,6 +29,8 @@ _FAR_SHIFT_M: Final = 1.0
 """Of thousands of poses, some fit a small area by chance. The odometry's pose is a single one."""
 _LARGE_AREA_COUNT: Final = 600
 """In agreeing cells, about 150 square metres: more than one bay or stairwell, which repeat."""
+_COLLAPSE_AREA_COUNT: Final = 400
+"""The agreeing cells with which the odometry's own pose may attribute conflicts to a collapse."""
 _RIVAL_COUNT: Final = 2
 """The nearest other floors are compared. Only a large area excludes the rest."""
 _MAX_RIVAL_FRACTION: Final = 0.6
@@ -163,6 +165,11 @@ class PoseVerifier:
         reference = Reference(self._grid, views, relocalization.thin_points(trusted_points))
         own = self.depths.compare_frames(reference, shift)
         is_large = own.agreement_count >= _LARGE_AREA_COUNT
+        has_collapse = _is_refuted(own)
+        if has_collapse:
+            if own.agreement_count < _COLLAPSE_AREA_COUNT or not relocalization.is_unmoved(shift):
+                return False
+            own = _discount_collapse(own)
         if _is_refuted(own) or (math.hypot(*shift.translation) > _FAR_SHIFT_M and not is_large):
             return False
         is_unique, self._rival_tiles = True, []
@@ -174,11 +181,13 @@ class PoseVerifier:
             tiles = self._rank_tiles(moved)[:_RIVAL_TILE_COUNT]
             self._rival_tiles += tiles
             rival = self.depths.compare_frames(reference, rival_shift)
+            if has_collapse:
+                rival = _discount_collapse(rival)
             if not (_is_refuted(rival) and rival.conflict_count > 2 * own.conflict_count):
                 # Only a floor that is hardly mapped there needs no refutation.
-                is_unique &= is_large and self._reads.keys() >= set(tiles)
+                is_unique &= is_large and not has_collapse and self._reads.keys() >= set(tiles)
                 is_unique &= rival.agreement_count < _MAX_RIVAL_FRACTION * own.agreement_count
-        return is_unique and (is_large or len(rises_m) <= _RIVAL_COUNT)
+        return is_unique and (len(rises_m) <= _RIVAL_COUNT or (is_large and not has_collapse))
 
     def _list_rival_rises(self, height_m: float) -> list[float]:
         """Return the rises from `height_m` to the other floors, the smallest first.
@@ -205,6 +214,10 @@ class PoseVerifier:
 def _is_refuted(agreement: DepthAgreement) -> bool:
     max_count = _MAX_CONFLICT_COUNT + _MAX_CONFLICT_FRACTION * agreement.agreement_count
     return agreement.conflict_count > max_count
+
+
+def _discount_collapse(agreement: DepthAgreement) -> DepthAgreement:
+    return agreement._replace(conflict_count=agreement.unexplained_count)
 
 
 def _count_view_bytes(views: dict[int, TileView]) -> int:
