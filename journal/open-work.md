@@ -8,7 +8,8 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
    2,259 routes passed a drop without a warning. They lie at grating edges and hole corners. Lone rods are unmeasured (`--rod-count`), and a
    margin that landed later is not in these figures. Routes do not use that margin. See [verified floor](model/decisions/verified-floor.md).
 2. **Pose errors of 0.5 m and 5 degrees in flight** go unnoticed in 14 of 114 flights. Two restarted scouts that verify each other do not check the
-   floor, and far floors and bays are not compared. Untried fixes are in [unique matches](localization/decisions/unique-matches.md#what-remains).
+   floor, and far floors and bays are not compared. With over three floors, a restarted witness of a collapse stays unverified, so the fallen floor can stay drawn;
+   the discount for a collapse rests on one test. Untried fixes are in [unique matches](localization/decisions/unique-matches.md#what-remains).
 3. **"Observed at T" holds for 85% of a tile's surface.** After one collapse, 4.6 of 49.6 m² of fallen floor were still drawn in tiles that counted as seen.
 4. **A move of 0.1 m** is found on 96% of its area, but on 86% under drift, where one face of nine was wholly missed (not traced). Sunken floor can be drawn as
    a rise around it. No notice announces it; `field.replacements.list_moved_keys` is the input for one.
