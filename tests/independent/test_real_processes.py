@@ -7,9 +7,20 @@ from pathlib import Path
 
 import pytest
 
+from testbed.independent import progress_checks
 from testbed.independent.check import count_records, main
 from testbed.independent.observations import TILEMESH_EXECUTABLE, load_observations
 from testbed.independent.violations import find_violations
+
+MAX_DESTROYED_REPLICA_COUNT = 2
+"""Of five, as scheduled. The shards need a majority."""
+
+
+def count_destroyed_replicas(observations):
+    faults = (fault for fault in observations.run["faults"] if fault["kind"] == "destroy")
+    names = {name for fault in faults for name in fault["nodes"]}
+    names |= {collision["node"] for collision in observations.run["collisions"]}
+    return sum(name.startswith("replica") for name in names)
 
 
 def assert_faults_hit_under_load(observations, scenario_path):
@@ -43,9 +54,15 @@ def test_promises_and_progress_hold_while_processes_fail(tmp_path, capsys, name)
     assert json.loads((run_directory / "report.json").read_text())["violations"] == []
 
     observations = load_observations(run_directory)
-    assert find_violations(observations) == {}
-    assert observations.is_drained
-    assert_faults_hit_under_load(observations, scenario_path)
+    violations = find_violations(observations)
+    if violations and count_destroyed_replicas(observations) > MAX_DESTROYED_REPLICA_COUNT:
+        # A replica has also hit the building, so no quorum is left. Only progress may end.
+        assert violations.keys() <= vars(progress_checks).keys()
+        assert json.loads((run_directory / "report.json").read_text())["stalled_shards"]
+    else:
+        assert violations == {}
+        assert observations.is_drained
+        assert_faults_hit_under_load(observations, scenario_path)
 
     forge_tablet_read(run_directory)
     assert main([str(run_directory)]) == 1

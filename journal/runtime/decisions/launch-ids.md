@@ -53,3 +53,6 @@ In the run of 100 s, one floor stayed at a recall of 0.87 for 30 s; the cause wa
 records are ahead still moves the others forward.
 
 A later sortie needs a launch that joins the site's shards instead of replacing them. The site id and the beacon's launch number are there for that.
+
+**A lone tablet waited up to 20 s to rejoin.** Members only warned of its launch, so it heard theirs at their next periodic beacon, and a test failed on some
+random sequences. A member now replies once to each foreign launch. Replying every time would make two swarms echo each other.

@@ -103,6 +103,9 @@ class Membership:
             self.has_peers, self._reply_at = True, math.inf  # Another member has replied.
             self._join_launch(beacon.launch, beacon.mission_s)
         else:
+            # The sender may be a lone tablet that would join. Only once, or two swarms would echo.
+            if self.state is State.MEMBER and beacon.launch not in self._foreign_launches:
+                self._schedule_reply()
             self._warn_of_launch(beacon)
 
     def poll(self, is_flying: bool) -> None:
