@@ -28,7 +28,7 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 
 | Target | Result |
 |---|---|
-| `field` usable in 165 s | See [performance](../docs/performance.md). The flight takes about 185 s |
+| `field` usable in 165 s | 210 s in the median of six seeds, of which the flight takes 184 s; see [the runs](measurement/decisions/field-after-the-redesigns.md). Seeds 2701 and 2703 have no final result |
 | 80% of `field-demo` verified 60 s after it is usable | 61 to 64%. Untried: summing sweeps across scouts, a flight pattern for stairs |
 | A route verified within 60 s of the tap | 2 of 6 taps. On `field`, verification starts only once the map has stopped growing, and is unmeasured |
 | Routing state at 1,000 drones within 1.3 times that at 240 | 1.47 times. Control bytes are 1.01 times |
@@ -65,6 +65,6 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 - The stairs that are seen edge-on no longer make a scout lost in their test, but nothing was aimed at that cause.
 - `test_messages.py` admits up to 2 kB of surface points that restarted scouts exchange, as an exception to "no samples leave a drone".
 - In one CI run of `field_faults.toml`, a replica hit a slab while climbing, as the third of five to be destroyed. The test now requires only safety, and a report of the stall, if
-  that happens. Whether replicas collide more often than at dc459b5 is unmeasured.
+  that happens; it should still require progress of the shards that keep a quorum. Whether replicas collide more often than at dc459b5 is unmeasured.
 - Many test files are still named after incidents. The manual's pictures show the page before verified floor, and most figures in `docs/performance.md` and
   `docs/guarantees.md` other than `field`'s are of earlier code.

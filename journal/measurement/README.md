@@ -16,6 +16,7 @@ Scoring, audits, baselines and reports.
 | [release-figures](decisions/release-figures.md) | The measurements of release 0.1.0, as a reference |
 | [component-figures](decisions/component-figures.md) | Earlier measurements of the planner, the model, meshes, a recording and hot tiles |
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | Time and bytes before and after the fixes that are listed below |
+| [field-after-the-redesigns](decisions/field-after-the-redesigns.md) | `field` before and after the redesigns |
 
 ## Bugs
 

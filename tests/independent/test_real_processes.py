@@ -7,13 +7,17 @@ from pathlib import Path
 
 import pytest
 
-from testbed.independent import progress_checks
 from testbed.independent.check import count_records, main
 from testbed.independent.observations import TILEMESH_EXECUTABLE, load_observations
 from testbed.independent.violations import find_violations
 
 MAX_DESTROYED_REPLICA_COUNT = 2
 """Of five, as scheduled. The shards need a majority."""
+CHECKS_THAT_NEED_A_QUORUM = {
+    "check_every_delta_resolved",
+    "check_reads_resume",
+    "check_tablet_current",
+}
 
 
 def count_destroyed_replicas(observations):
@@ -31,6 +35,10 @@ def assert_faults_hit_under_load(observations, scenario_path):
     counts = count_records(observations)
     assert counts["ack"] >= 100
     assert counts["rebased"] >= 1
+
+
+def assert_writes_resumed(observations):
+    faults = [fault for fault in observations.run["faults"] if "index" in fault]
     last_fault_s = max(fault["at_s"] for fault in faults if fault["target"] != "tablet")
     assert max(ack["t"] for ack in observations.select_events("ack")) > last_fault_s
 
@@ -56,13 +64,16 @@ def test_promises_and_progress_hold_while_processes_fail(tmp_path, capsys, name)
     observations = load_observations(run_directory)
     violations = find_violations(observations)
     if violations and count_destroyed_replicas(observations) > MAX_DESTROYED_REPLICA_COUNT:
-        # A replica has also hit the building, so no quorum is left. Only progress may end.
-        assert violations.keys() <= vars(progress_checks).keys()
-        assert json.loads((run_directory / "report.json").read_text())["stalled_shards"]
+        # A replica has also hit the building, so some shards have no quorum.
+        assert violations.keys() <= CHECKS_THAT_NEED_A_QUORUM
+        shards = json.loads((run_directory / "report.json").read_text())["stalled_shards"]
+        assert shards
+        assert all(shard["lacks_replicas"] for shard in shards)
     else:
         assert violations == {}
         assert observations.is_drained
-        assert_faults_hit_under_load(observations, scenario_path)
+        assert_writes_resumed(observations)
+    assert_faults_hit_under_load(observations, scenario_path)
 
     forge_tablet_read(run_directory)
     assert main([str(run_directory)]) == 1
