@@ -33,7 +33,10 @@ def test_empty_file_gives_the_defaults(tmp_path):
 
 @pytest.mark.parametrize(
     "name",
-    ["demo", "pollard", "pollard-dropout", "pollard-1000", "field", "field-demo", "field-1000"],
+    [
+        *("demo", "pollard", "pollard-dropout", "pollard-1000"),
+        *("field", "field-demo", "field-1000", "field-hardware"),
+    ],
 )
 def test_packaged_scenario_survives_a_json_round_trip(name):
     scenario = load_scenario(name)
@@ -165,3 +168,10 @@ def test_every_key_is_documented():
     assert list_missing_keys("scenarios.md", keys - file_keys) == []
     assert list_missing_keys("buildings.md", file_keys & _KEYS_BY_KIND["mesh"]) == []
     assert list_missing_keys("recordings.md", file_keys) == []
+
+
+def test_field_hardware_is_field_with_five_other_keys():
+    radio = "radio.frame_bytes=116", "radio.model=walls"
+    sensor = "sensor.pose_drift_m=0.02", "sensor.yaw_drift_deg_min=1", "sensor.far_reading=none"
+    expected = load_scenario("field", ["name=field-hardware", *radio, *sensor])
+    assert load_scenario("field-hardware") == expected

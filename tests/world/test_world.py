@@ -100,3 +100,12 @@ def test_flight_time_limit_stops_frames_and_motion_but_not_the_reference():
     assert np.array_equal(world.get_frame_times(SCOUT_ID, 60), unlimited.get_frame_times(SCOUT_ID))
     frames = [item.render_frame(SCOUT_ID, 90, noisy=False) for item in (world, unlimited)]
     assert summarize_frame(frames[0]) == summarize_frame(frames[1])
+
+
+def test_far_reading_none_zeroes_only_the_rays_beyond_the_range():
+    free_world, world = (build_small_world(f"sensor.far_reading={k}") for k in ("free", "none"))
+    free_depth, depth = (item.render_frame(SCOUT_ID, 4).depth for item in (free_world, world))
+    is_far = np.isinf(free_depth)
+    assert 0 < is_far.sum() < is_far.size
+    assert np.array_equal(depth, np.where(is_far, 0, free_depth))
+    assert np.isinf(world.render_frame(SCOUT_ID, 4, noisy=False).depth[is_far]).all()

@@ -20,6 +20,8 @@ FRAME_OVERHEAD_BYTES: Final = 16
 
 Role = Literal["tablet", "replica", "scout"]
 OdometryKind = Literal["exact", "drifting", "unknown"]
+FarReading = Literal["free", "none"]
+"""What a ray that ends beyond the sensor's range reads: inf, or 0 like a dropout."""
 
 
 class RadioSpec(msgspec.Struct, frozen=True):
@@ -53,6 +55,7 @@ class NavigationSpec(msgspec.Struct, frozen=True):
     """As the operator declares it. Only exact odometry gives the map no error radii."""
     surveyed_radius_m: float = 0.3
     """A drone that launches this near the entrance knows its pose. Any other matches the map."""
+    far_reading: FarReading = "free"
 
 
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):

@@ -10,7 +10,7 @@ from typing import Annotated, Final, Literal
 import msgspec
 from msgspec import Meta
 
-from tilemesh.protocol.mission import NavigationSpec, OdometryKind, RadioSpec
+from tilemesh.protocol.mission import FarReading, NavigationSpec, OdometryKind, RadioSpec
 
 MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
@@ -154,6 +154,7 @@ class SensorSection(Section, frozen=True):
     depth_noise: Annotated[float, Meta(ge=0, le=0.5)] = 0.01
     dropout: Probability = 0
     outliers: Probability = 0
+    far_reading: FarReading = "free"
     pose_noise_m: Annotated[float, Meta(ge=0, le=5)] = 0.02
     attitude_noise_deg: Annotated[float, Meta(ge=0, le=45)] = 0
     yaw_drift_deg_min: Annotated[float, Meta(ge=0, le=360)] = 0

@@ -112,6 +112,7 @@ class World:
             scenario.swarm.create_navigation_spec(),
             has_continuous_poses=not self.is_recording,
             odometry=scenario.declared_odometry,
+            far_reading=scenario.sensor.far_reading,
         )
         return MissionPlan(
             key=key,
@@ -166,7 +167,8 @@ class World:
     def render_frame(self, node_id: int, frame_index: int, noisy: bool = True) -> SensorFrame:
         """Return a scout's planned frame, a pure function of the scenario and the arguments.
 
-        Without `noisy`, the sensor is ideal. A recorded frame gets only drift and `sensor.color`.
+        Without `noisy`, the sensor is ideal. A recorded frame gets only drift, `sensor.color` and
+        `sensor.far_reading`.
         """
         t = self.get_frame_time(node_id, frame_index)
         pose = self.flight_plan.flights[node_id].get_pose(t)
@@ -191,6 +193,8 @@ class World:
         else:
             random = self._create_noise_generator(node_id, frame_index) if noisy else None
             frame = source.render_frame(*pose, random)
+        if noisy and self.scenario.sensor.far_reading == "none":
+            frame = replace(frame, depth=np.nan_to_num(frame.depth, posinf=0))
         if noisy and not self.scenario.sensor.color:
             return replace(frame, color=np.full_like(frame.color, _DEPTH_ONLY_GREY))
         return frame

@@ -16,6 +16,7 @@ def list_simplifications(scenario: Scenario) -> tuple[str, ...]:
         "no attitude noise": is_rendered and not sensor.attitude_noise_deg,
         "no depth dropout": is_rendered and not sensor.dropout,
         "no depth outliers": is_rendered and not sensor.outliers,
+        "rays beyond the range read as free": is_rendered and sensor.far_reading == "free",
         "no pose drift": not sensor.has_drift,
     }
     return tuple(name for name, applies in conditions.items() if applies)
