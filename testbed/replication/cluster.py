@@ -86,7 +86,7 @@ class Cluster:
         """The replicas, and the tablet if there is one."""
         if has_tablet:
             self.nodes[TABLET_ID] = Replica(TABLET_ID)
-            initialize_witness(self.nodes[TABLET_ID].disk, plan)
+            initialize_witness(self.nodes[TABLET_ID].disk, TABLET_ID, plan)
         self._send_beacons()
 
     def start_all(self):
@@ -105,7 +105,7 @@ class Cluster:
         now = self.now + replica.clock_offset_s
         if node_id == TABLET_ID:
             replica.disk.on_sync = lambda: None
-            replica.service = WitnessService(self.plan, platform, replica.mesh, now)
+            replica.service = WitnessService(node_id, self.plan, platform, replica.mesh, now)
         else:
             replica.service = ReplicationService(
                 node_id, self.plan, platform, replica.model, replica.mesh, now

@@ -160,7 +160,7 @@ def test_tablet_starts_with_any_damaged_byte_of_its_schema(path, bit):
         flip_bit(path, offset, bit)
         with open_disk(path) as disk:
             store_version(MapWriter(disk, LAYOUT), 20, 72, 1)
-            initialize_witness(disk, PLAN)
+            initialize_witness(disk, TABLET_ID, PLAN)
         assert read_versions(path)[72] == 1, offset
 
 

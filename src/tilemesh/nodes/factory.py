@@ -25,6 +25,6 @@ def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:
     """Prepare the disk of a replica or of the tablet before launch."""
     if plan.get_role(node_id) == "tablet":
         MapWriter(disk, create_map_layout(plan))
-        initialize_witness(disk, plan)
+        initialize_witness(disk, node_id, plan)
     else:
         initialize_disk(disk, node_id, plan)

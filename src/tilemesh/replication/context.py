@@ -39,7 +39,6 @@ class ReplicaContext:
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, mesh: Mesh) -> None:
         self.node_id = node_id
         self.plan = plan
-        self.replica_count = plan.replica_count
         self.placement = plan_shards(plan)
         self.mesh = mesh
         self.random = platform.random

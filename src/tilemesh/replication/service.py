@@ -18,7 +18,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message, Redirect
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import DivergedLogError
@@ -120,19 +120,20 @@ class ReplicationService:
                 self._context.mesh.send(now, source, payload, TrafficClass.CONTROL)
             return
         self._now = self._deadline_s = now
+        plan = self._context.plan
         try:
             if isinstance(message, ClientMessage):
                 self._handle_request(now, source, message)
-            elif source <= self._context.replica_count and isinstance(message, GroupMessage):
+            elif isinstance(message, GroupMessage):
                 self._handle_peer_message(now, source, message)
             elif isinstance(message, RegisterRequest):
                 self._holder.handle_request(now, source, message, can_store=self._can_store(now))
             elif isinstance(message, RestoreRequest | RestoreReply):
-                if source <= self._context.replica_count and message.shard in self._shards:
+                if source in plan.replica_ids and message.shard in self._shards:
                     shard = self._touched_shards[message.shard] = self._shards[message.shard]
                     shard.handle_restore(now, source, message)
-            elif source == TABLET_ID:
-                self._handle_operator_message(now, message)
+            elif source in plan.tablet_ids:
+                self._handle_operator_message(now, source, message)
         except (*DATABASE_ERRORS, DivergedLogError, LogRepairedError) as error:
             self._handle_disk_error(now, error)
 
@@ -321,11 +322,11 @@ class ReplicationService:
             redirect = self.create_redirect(shard_id)
             self._context.send_message(client, redirect, key=("redirect", shard_id))
 
-    def _handle_operator_message(self, now: float, message: Message) -> None:
+    def _handle_operator_message(self, now: float, tablet_id: int, message: Message) -> None:
         if isinstance(message, CopyQuery) and (shard := self._shards.get(message.shard)):
             shard.group.record_client_epoch(now, message.epoch)
             self._context.send_message(
-                TABLET_ID, shard.create_report(), key=("copy", message.shard)
+                tablet_id, shard.create_report(), key=("copy", message.shard)
             )
         elif isinstance(message, ForceRecovery):
             self._handle_recovery(now, message)

@@ -8,7 +8,6 @@ from collections.abc import Iterable
 from typing import Final
 
 from tilemesh.protocol.messages import Submit
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.epochs import TERM_LIMIT
 from tilemesh.replication.raft.messages import (
@@ -33,12 +32,14 @@ _MAX_SEQUENCE: Final = 2**30
 def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMessage) -> bool:
     if message.group >= len(context.placement.members) or message.term >= TERM_LIMIT:
         return False
+    if not _may_vote(context, source):
+        return False
     match message:
         case Append(configuration=configuration, entries=entries, silent_ids=silent_ids):
             return (
                 _are_terms_ordered(message, entries)
                 and all(_is_valid_entry(context, message, entry) for entry in entries)
-                and max(silent_ids, default=0) <= context.replica_count
+                and all(_may_vote(context, node_id) for node_id in silent_ids)
                 and (not configuration or _is_valid_configuration(context, message, configuration))
             )
         case GapQuery(gap=gap):
@@ -46,7 +47,7 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
         case GapReply(entries=entries):
             return all(_is_valid_entry(context, message, entry) for entry in entries)
         case ContactQuery(replica=replica) | ContactReport(replica=replica):
-            return 0 < replica <= context.replica_count
+            return replica in context.plan.replica_ids
         case Heartbeat():
             return _are_terms_ordered(message, ())
         case VoteRequest(configuration_version=(term, _)) | Vote(log_end=(term, _)) if (
@@ -58,6 +59,10 @@ def is_valid_peer_message(context: ReplicaContext, source: int, message: GroupMe
         case AppendReply(sender=sender) | Vote(sender=sender) | Probe(restarted=sender):
             return sender is None or sender.node_id == source
     return True
+
+
+def _may_vote(context: ReplicaContext, node_id: int) -> bool:
+    return node_id in context.plan.replica_ids or node_id in context.plan.tablet_ids
 
 
 def _are_terms_ordered(
@@ -85,6 +90,6 @@ def _is_valid_configuration(
         and (configuration.sealed_end or (0, 0))[0] <= configuration.term
         and bool(configuration.members)
         and set(configuration.in_sync) <= set(configuration.members) <= voter_ids
-        and TABLET_ID not in configuration.members
-        and max(configuration.list_participant_ids()) <= context.replica_count
+        and all(member in context.plan.replica_ids for member in configuration.members)
+        and all(_may_vote(context, node_id) for node_id in configuration.list_participant_ids())
     )

@@ -12,7 +12,7 @@ import msgspec
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import Disk, Platform
 from tilemesh.protocol.messages import Submit
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.log import DivergedLogError, Log
@@ -39,11 +39,11 @@ class WitnessRecord(msgspec.Struct, array_like=True):
 VOTES: Final = RecordTable("votes", "shard", "slot", WitnessRecord)
 
 
-def initialize_witness(disk: Disk, plan: MissionPlan) -> None:
+def initialize_witness(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     """Create the tablet's records before launch. A missing one never means a new shard."""
     VOTES.create(disk.database)
     placement = plan_shards(plan)
-    for shard in placement.list_shards(TABLET_ID):
+    for shard in placement.list_shards(node_id):
         VOTES.write(disk.database, shard, 0, WitnessRecord(placement.create_configuration(shard)))
     disk.sync()
 
@@ -52,6 +52,7 @@ class _WitnessLog(Log[Submit]):
     """A log that stays empty."""
 
     record: WitnessRecord
+    stores_entries = False
 
     def __init__(self, context: ReplicaContext, shard: int) -> None:
         super().__init__(shard, context.random)
@@ -60,7 +61,7 @@ class _WitnessLog(Log[Submit]):
         with suppress(CorruptRecordError):
             record = VOTES.read(context.database, shard, 0)
         self.record = record or WitnessRecord(context.placement.create_configuration(shard))
-        self.incarnation = Incarnation(TABLET_ID, self.record.copy_id, context.nonce)
+        self.incarnation = Incarnation(context.node_id, self.record.copy_id, context.nonce)
         self.record.nonce = context.nonce
         if record is None:
             self.renew_copy_id()
@@ -90,8 +91,10 @@ class WitnessService:
     It shares the connection with the map, so it leaves no write unsynced between two calls.
     """
 
-    def __init__(self, plan: MissionPlan, platform: Platform, mesh: Mesh, now: float) -> None:
-        self._context = ReplicaContext(TABLET_ID, plan, platform, mesh)
+    def __init__(
+        self, node_id: int, plan: MissionPlan, platform: Platform, mesh: Mesh, now: float
+    ) -> None:
+        self._context = ReplicaContext(node_id, plan, platform, mesh)
         self.groups: dict[int, Group] = {}
         self._is_open = False
         self.poll(now)
@@ -99,7 +102,7 @@ class WitnessService:
     def handle_message(self, now: float, source: int, message: GroupMessage) -> None:
         context, group = self._context, self.groups.get(message.group)
         is_valid = is_valid_peer_message(context, source, message)
-        if not (self._is_open and is_valid and source <= context.replica_count):
+        if not (self._is_open and is_valid and source in context.plan.replica_ids):
             return
         context.detector.record_message(now, source)
         with self._restart_on_error():
@@ -129,7 +132,8 @@ class WitnessService:
     def _open_disk(self, now: float) -> None:
         context = self._context
         VOTES.create(context.database)
-        shards = {*context.placement.list_shards(TABLET_ID), *VOTES.list_owners(context.database)}
+        shards = set(context.placement.list_shards(context.node_id))
+        shards.update(VOTES.list_owners(context.database))
         for shard in sorted(shards.intersection(range(len(context.placement.members)))):
             self._open_group(now, shard)
         context.flush(now)

@@ -82,7 +82,7 @@ class Tablet(MeshNode):
 
     def _start_services(self, now: float) -> None:
         context, plan, stored_status = self._context, self._context.plan, self._store.status
-        self._witness = WitnessService(plan, self._platform, self._mesh, now)
+        self._witness = WitnessService(context.node_id, plan, self._platform, self._mesh, now)
         for row in self._store.newest_views.values():
             name = ViewId(row.version, row.digest, row.quality)
             self._views.store_entry(row.tile, CachedView(name, row.data))

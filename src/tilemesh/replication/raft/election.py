@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 
 from tilemesh.network.requests import RetrySchedule
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
@@ -13,7 +12,7 @@ from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
 
 def is_eligible(log: AnyLog) -> bool:
     configuration, own = log.configuration, log.incarnation
-    if own.node_id == TABLET_ID or configuration.get_voter(own.node_id) is None:
+    if not log.stores_entries or configuration.get_voter(own.node_id) is None:
         return False
     voters = configuration.list_in_sync_voters()
     # Restarted intact members cannot be elected over the longer log of a damaged one.

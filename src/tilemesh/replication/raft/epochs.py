@@ -4,6 +4,7 @@ Only one replica may begin a given epoch, so recoveries that know nothing of eac
 a term. Within an epoch, every leader is elected under a configuration of that epoch.
 """
 
+from collections.abc import Sequence
 from typing import Final
 
 from tilemesh.protocol.versions import EPOCH_COUNT
@@ -16,6 +17,7 @@ def get_term_epoch(term: int) -> int:
     return term // TERMS_PER_EPOCH
 
 
-def choose_epoch_term(known_epoch: int, node_id: int, replica_count: int) -> int:
+def choose_epoch_term(known_epoch: int, node_id: int, replica_ids: Sequence[int]) -> int:
     """Return the first term of the first epoch after `known_epoch` that `node_id` may begin."""
-    return TERMS_PER_EPOCH * (known_epoch + 1 + (node_id - known_epoch - 1) % replica_count)
+    skipped_count = (replica_ids.index(node_id) - known_epoch) % len(replica_ids)
+    return TERMS_PER_EPOCH * (known_epoch + 1 + skipped_count)

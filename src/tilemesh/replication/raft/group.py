@@ -255,7 +255,8 @@ class Group:
 
     def record_client_epoch(self, now: float, epoch: int) -> None:
         """A client has seen `epoch`, and accepts no version of an earlier one."""
-        if max(self._client_epoch, self.log.epoch) < epoch < EPOCH_COUNT - self._host.replica_count:
+        epoch_limit = EPOCH_COUNT - len(self._host.plan.replica_ids)
+        if max(self._client_epoch, self.log.epoch) < epoch < epoch_limit:
             self._client_epoch, self._client_epoch_s = epoch, now
 
     def forget_votes(self) -> None:
@@ -267,14 +268,14 @@ class Group:
 
     def _choose_epoch_term(self) -> int:
         known_epoch = max(self.log.epoch, self._client_epoch)
-        return choose_epoch_term(known_epoch, self._host.node_id, self._host.replica_count)
+        return choose_epoch_term(known_epoch, self._host.node_id, self._host.plan.replica_ids)
 
     def _announce_epoch(self, now: float, leader: Leader) -> None:
         """Any replica may hold a log of an earlier epoch, or still serve it with others."""
         host = self._host
         if self.log.epoch and now >= self._announcement_s and leader.may_commit:
             self._announcement_s = now + _ANNOUNCEMENT_INTERVAL_S * host.mesh.get_retry_factor()
-            others = set(range(1, host.replica_count + 1)) - {host.node_id, *leader.followers}
+            others = set(host.plan.replica_ids) - {host.node_id, *leader.followers}
             if routed := sorted(n for n in others if host.mesh.estimate_cost(n) < math.inf):
                 self._probe_count += 1
                 self._send_state(routed[self._probe_count % len(routed)])
@@ -403,7 +404,8 @@ class Group:
         self._probe_s = now + factor * min(interval_s, _MAX_PROBE_INTERVAL_S)
         self._probe_count += 1
         voter_ids, members = configuration.list_voter_ids(), configuration.members
-        destinations = {1 + (host.node_id + self._probe_count) % host.replica_count}
+        replica_ids = host.plan.replica_ids
+        destinations = {replica_ids[(host.node_id + self._probe_count) % len(replica_ids)]}
         if self._election is None:
             is_long = interval_s > 2 * _MIN_PROBE_INTERVAL_S and not self.is_member
             destinations.update([members[self._probe_count % len(members)]] if is_long else members)

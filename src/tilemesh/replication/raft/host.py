@@ -20,7 +20,6 @@ class Host(Protocol):
 
     node_id: int
     plan: MissionPlan
-    replica_count: int
     flash_bytes_per_log_byte: float
     """As measured on this replica's own disk."""
     mesh: Mesh

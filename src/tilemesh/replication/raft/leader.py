@@ -100,7 +100,8 @@ class Leader:
     @property
     def standby_lag_bytes(self) -> int:
         """In a small swarm, the survivor of two losses repairs up to three groups at once."""
-        return STANDBY_LAG_BYTES // (MEMBER_COUNT if 5 <= self._host.replica_count < 10 else 1)
+        is_small = 5 <= len(self._host.plan.replica_ids) < 10
+        return STANDBY_LAG_BYTES // (MEMBER_COUNT if is_small else 1)
 
     @property
     def has_waiting_clients(self) -> bool:

@@ -37,6 +37,8 @@ class Log(ABC, Generic[Command]):
 
     record: Record
     incarnation: Incarnation
+    stores_entries = True
+    """False on a tablet, which votes and never leads."""
 
     def __init__(self, group: int, random: Random) -> None:
         self.group = group

@@ -12,7 +12,6 @@ from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.host import Host
@@ -79,6 +78,10 @@ class Reconfigurer:
         members = _deduplicate((host.node_id, *log.configuration.members))[:MEMBER_COUNT]
         voter_ids = (voter.node_id for voter in log.configuration.voters)
         self.set_target(Target(members, tuple(v for v in voter_ids if v not in members)))
+
+    @property
+    def _has_spare_replicas(self) -> bool:
+        return len(self._host.plan.replica_ids) > MEMBER_COUNT
 
     def set_target(self, target: Target) -> None:
         self.target, self._allows_standby = target, False
@@ -167,7 +170,7 @@ class Reconfigurer:
 
     def get_deadline(self, now: float) -> float:
         """Return when to poll again although no message has arrived; see `_is_late`."""
-        has_choice = len(self._log.configuration.in_sync) == self._host.replica_count
+        has_choice = len(self._log.configuration.in_sync) == len(self._host.plan.replica_ids)
         is_waiting = self._leader.may_commit and self._leader.has_waiting_clients
         return now + _LAG_CHECK_INTERVAL_S if has_choice and is_waiting else math.inf
 
@@ -204,7 +207,7 @@ class Reconfigurer:
         witnesses = self.target.witnesses
         recipient_ids = election.list_recipient_ids(self._host, configuration)
         roles = dict.fromkeys((*recipient_ids, *witnesses), Role.WITNESS)
-        replicas = [w for w in witnesses if w != TABLET_ID and self.has_room(w)]
+        replicas = [w for w in witnesses if w in self._host.plan.replica_ids and self.has_room(w)]
         if replicas and self._allows_standby:
             standby = max(replicas, key=lambda w: w in followers and followers[w].match_index)
             roles[standby] = Role.STANDBY
@@ -282,7 +285,7 @@ class Reconfigurer:
         if has_several_hosts(plan, in_sync):
             return True
         is_recovered = current.in_sync and not has_several_hosts(plan, current.in_sync)
-        replica_ids = self.target.members if is_recovered else range(1, plan.replica_count + 1)
+        replica_ids = self.target.members if is_recovered else plan.replica_ids
         return not has_several_hosts(plan, replica_ids)
 
     def _find_sealed_end(self) -> tuple[int, int]:
@@ -298,8 +301,8 @@ class Reconfigurer:
         current, followers = self._log.configuration, self._leader.followers
         if current.allows_commits and set(in_sync) == set(current.in_sync):
             return True
-        candidates = {*self.target.members, *self.target.witnesses} - {*in_sync, TABLET_ID}
-        candidates = set(filter(self.has_room, candidates))
+        candidates = {*self.target.members, *self.target.witnesses} - {*in_sync}
+        candidates = set(filter(self.has_room, candidates - {*self._host.plan.tablet_ids}))
         indices = [followers[r].match_index for r in candidates if not self._is_late(now, r)]
         if not indices:
             return True
@@ -312,7 +315,7 @@ class Reconfigurer:
         if leader.is_late(now, replica) or self._is_stuck(now, progress):
             return True
         timeout_s = max(_MIN_LAG_TIMEOUT_S, 2 * self._host.timers.get_round_trip_s(replica))
-        is_slow = now - progress.waiting_s > timeout_s and self._host.replica_count == MEMBER_COUNT
+        is_slow = now - progress.waiting_s > timeout_s and not self._has_spare_replicas
         return is_slow and any(
             other.match_index > progress.match_index and not leader.is_late(now, follower)
             for follower, other in leader.followers.items()
@@ -334,7 +337,7 @@ class Reconfigurer:
         leader, in_sync = self._leader, self._log.configuration.in_sync
         return (
             leader.may_commit
-            and self._host.replica_count > MEMBER_COUNT
+            and self._has_spare_replicas
             and not (self.is_lost(now, member) or leader.is_unresponsive(now, member))
             and any(not leader.is_late(now, n) for n in in_sync if n in leader.followers)
         )

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from tilemesh.protocol.messages import DeltaId, Submit
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.epochs import get_term_epoch
@@ -91,7 +91,7 @@ def diagnose_shard(
     unread_ids: Collection[int] = (),
 ) -> ShardDiagnosis:
     """`databases` holds the disk of every node that still exists, except `unread_ids`, by id."""
-    copies = {n: _read_copy(n, database, shard) for n, database in databases.items()}
+    copies = {n: _read_copy(plan, n, database, shard) for n, database in databases.items()}
     configuration: Configuration = max(
         [
             plan_shards(plan).create_configuration(shard),
@@ -133,8 +133,8 @@ def diagnose_shard(
 
 def lacks_second_host(plan: MissionPlan, configuration: Configuration, live_ids: Set[int]) -> bool:
     """Return whether `live_ids` could store two copies, but may not until a recovery."""
-    replica_ids, in_sync = live_ids - {TABLET_ID}, configuration.in_sync
-    needs_two_hosts = has_several_hosts(plan, in_sync or range(1, plan.replica_count + 1))
+    replica_ids, in_sync = live_ids - set(plan.tablet_ids), configuration.in_sync
+    needs_two_hosts = has_several_hosts(plan, in_sync or plan.replica_ids)
     return needs_two_hosts and len(replica_ids) > 1 and not has_several_hosts(plan, replica_ids)
 
 
@@ -194,11 +194,11 @@ def _read_logs(
                 yield entries
 
 
-def _read_copy(node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
+def _read_copy(plan: MissionPlan, node_id: int, database: sqlite3.Connection, shard: int) -> _Copy:
     """A damaged log counts up to its first corrupt entry."""
     terms, record = [0], None
     with suppress(sqlite3.DatabaseError, UnicodeDecodeError):
-        if node_id == TABLET_ID:
+        if node_id in plan.tablet_ids:
             return _Copy(terms, VOTES.read(database, shard, 0), is_intact=True)
         if shard in store.list_shards(database):
             with suppress(sqlite3.DatabaseError):

@@ -10,7 +10,6 @@ from typing import Final
 
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Submit
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.storage import store
@@ -44,7 +43,7 @@ class GapRepair:
         interval_s = _MIN_QUERY_INTERVAL_S + (now - self._progress_s) / 10
         self._query_s = now + min(interval_s, _MAX_QUERY_INTERVAL_S)
         voter_ids = (*log.configuration.members, *log.configuration.list_voter_ids())
-        peers = [n for n in voter_ids if n not in (context.node_id, TABLET_ID)]
+        peers = [n for n in voter_ids if n not in (context.node_id, *context.plan.tablet_ids)]
         if peers := [self.leader] if self.leader else peers:
             self._query_peer(peers[self._query_count % len(peers)])
             self._query_count, self.leader = self._query_count + 1, None

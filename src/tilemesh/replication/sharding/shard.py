@@ -18,7 +18,6 @@ from tilemesh.protocol.messages import (
     Submit,
     Withdrawal,
 )
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
@@ -141,7 +140,7 @@ class Shard:
         has_leader = bool(group.is_dormant or group.leader or (group.follower and group.is_member))
         if not (group.is_dormant or log.configuration.allows_commits):
             context = self._context
-            replica_ids = range(1, context.replica_count + 1)
+            replica_ids = context.plan.replica_ids
             live_ids = {n for n in replica_ids if context.mesh.estimate_cost(n) < math.inf}
             live_ids.add(context.node_id)
             has_leader &= not lacks_second_host(context.plan, log.configuration, live_ids)
@@ -156,7 +155,7 @@ class Shard:
             self.group.record_client_epoch(now, request.epoch)
         elif not isinstance(request, Release):
             self.group.record_client_epoch(now, get_epoch(request.base_version))
-        if self._dormancy and client != TABLET_ID:
+        if self._dormancy and client not in self._context.plan.tablet_ids:
             self._dormancy.record_client(now)
             self.run_timers(now)
         writes = self._get_write_server()
@@ -228,9 +227,9 @@ class Shard:
                 placer.leader.has_paused_clients = False
         if now >= self._report_s and group.needs_operator(now):
             self._report_s = now + _REPORT_INTERVAL_S
-            self._context.send_message(
-                TABLET_ID, self.create_report(), key=("copy", self.log.group)
-            )
+            report = self.create_report()
+            for tablet_id in self._context.plan.tablet_ids:
+                self._context.send_message(tablet_id, report, key=("copy", self.log.group))
         if writes := self._get_current_write_server():
             if self.is_withholding:
                 writes.check_spread(now)
@@ -317,7 +316,8 @@ class Shard:
 
     def _pause_client(self, now: float, client: int, writes: WriteServer) -> bool:
         """Return whether a scout must wait for a repair."""
-        is_sealed = bool(self.log.configuration.sealed_end) and client != TABLET_ID
+        is_tablet = client in self._context.plan.tablet_ids
+        is_sealed = bool(self.log.configuration.sealed_end) and not is_tablet
         writes.leader.has_paused_clients |= is_sealed
         if is_sealed and now - self._paused_s.get(client, -math.inf) > _PAUSE_REPEAT_S:
             self._announce_leadership([client], _REPAIR_PAUSE_S)
@@ -335,7 +335,7 @@ class Shard:
         members, sequence = log.configuration.members, log.configuration.sequence
         redirect = Redirect(log.group, context.node_id, members, sequence, pause_s)
         for client in sorted(clients):
-            if context.replica_count < client <= context.plan.drone_count:
+            if client in context.plan.scout_ids:
                 context.send_message(client, redirect, key=("redirect", log.group))
 
     def _can_defer_read(self) -> bool:
