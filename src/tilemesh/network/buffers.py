@@ -46,6 +46,8 @@ class PacketBuffer:
         self.set_role(role)
         self._relayed_bytes: dict[int, list[int]] = {}
         self._keyed_packets: dict[tuple[int, Hashable], Packet] = {}
+        self._feed_packets: dict[Packet, None] = {}
+        """Those that no next hop has acknowledged, in the order of their arrival."""
         self._sent_counts = [0] * CLASS_COUNT
         self._total_waits_s = [0.0] * CLASS_COUNT
         self._longest_waits_s = [0.0] * CLASS_COUNT
@@ -80,6 +82,8 @@ class PacketBuffer:
         packet.is_waiting = True
         self.memory_bytes += _get_packet_bytes(packet)
         self._count_waiting(packet, len(packet.payload))
+        if packet.traffic_class == TrafficClass.FEED:
+            self._feed_packets[packet] = None
         if packet.key is not None:
             self._keyed_packets[packet.destination, packet.key] = packet
 
@@ -96,7 +100,7 @@ class PacketBuffer:
 
     def release_key(self, packet: Packet) -> None:
         """Let `packet`, which the next hop has acknowledged, no longer count as queued."""
-        self._remove_key(packet)
+        self._remove_from_indices(packet)
         self.memory_bytes -= _KEY_OVERHEAD_BYTES * (packet.key is not None)
         packet.key = None
 
@@ -104,12 +108,17 @@ class PacketBuffer:
         if packet.is_waiting:
             self._count_waiting(packet, -len(packet.payload))
         self.memory_bytes -= _get_packet_bytes(packet)
-        self._remove_key(packet)
+        self._remove_from_indices(packet)
         if drop_cause:
             self.drops[drop_cause] += 1
 
     def find_packet(self, destination: int, key: Hashable) -> Packet | None:
         return self._keyed_packets.get((destination, key))
+
+    def measure_feed_wait_s(self, now: float, destination: int) -> float:
+        """Return how long the oldest `FEED` packet for `destination` has been at this node."""
+        waits_s = (now - p.queued_at for p in self._feed_packets if p.destination == destination)
+        return next(waits_s, 0.0)
 
     def get_blocked_classes(self, neighbour: int, blocked_classes: int) -> int:
         """Return the classes in which `neighbour` must start no packet for relaying.
@@ -140,7 +149,8 @@ class PacketBuffer:
                 }
         return status
 
-    def _remove_key(self, packet: Packet) -> None:
+    def _remove_from_indices(self, packet: Packet) -> None:
+        self._feed_packets.pop(packet, None)
         if packet.key is not None and self.find_packet(packet.destination, packet.key) is packet:
             del self._keyed_packets[packet.destination, packet.key]
 

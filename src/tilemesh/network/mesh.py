@@ -339,6 +339,13 @@ class Mesh:
         """Return the air time of the requests, bases and deltas that wait here to be relayed."""
         return self._buffer.relayed_write_bytes / self._plan.radio.bytes_per_s
 
+    def get_path_delay_s(self, tablet_id: int) -> float:
+        """Return how long `FEED` packets queue from here, or from the gateway, to `tablet_id`.
+
+        The value of each further hop is about one beacon interval older.
+        """
+        return self._advertiser.path_delays.get_delay_s(tablet_id, self.get_gateway())
+
     def is_queued(self, destination: int, key: Hashable) -> bool:
         """Return whether the first hop has yet to acknowledge the last message with `key`."""
         return self._buffer.find_packet(destination, key) is not None
@@ -510,6 +517,7 @@ class Mesh:
         self._neighbours.run_maintenance(now)
         if is_router:
             self._update_routes(now)
+            self._advertiser.path_delays.update_waits(now)
             for neighbour in self._advertiser.pop_overdue_neighbours(now):
                 self._context.counters["fetched_beacons"] += 1
                 self._send_notice(now, neighbour, PacketKind.BEACON, b"")

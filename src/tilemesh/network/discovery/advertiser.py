@@ -20,6 +20,7 @@ from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.load import compute_load_factor
 from tilemesh.network.routing.distance_vector import DistanceVector
+from tilemesh.network.routing.path_delays import PathDelays
 from tilemesh.protocol.hardware import FlightPhase, Platform
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import EVERY_NODE, Send
@@ -63,6 +64,7 @@ class Advertiser:
     ) -> None:
         self.directory = RelayDirectory()
         self.replay_filter = ReplayFilter(plan.radio, now)
+        self.path_delays = PathDelays(context, neighbours, vector)
         is_tablet = context.node_id in plan.tablet_ids
         self.announcements = AnnouncementTable(
             plan.tablet_ids.index(context.node_id) if is_tablet else None
@@ -165,10 +167,9 @@ class Advertiser:
         return [entry.node_id for entry in overdue]
 
     def encode_unicast_beacon(self, now: float) -> bytes:
-        position = beacons.encode_position(self._position, self._plan)
-        beacon = Beacon(position, [], b"", self.announcements.pop_announcement())
+        beacon = self._create_beacon(self.announcements.pop_announcement())
         body = beacons.encode_beacon(now, self._add_tables(beacon, 0))
-        return bytes((self._get_flags(), self._counter & 0xFF)) + body
+        return bytes((self._get_flags(beacon), self._counter & 0xFF)) + body
 
     def handle_unicast_beacon(
         self, now: float, sender: int, data: bytes, distance_m: float
@@ -183,7 +184,7 @@ class Advertiser:
         self, now: float, sender: int, flags: int, counter: int, body: bytes, distance_m: float
     ) -> None:
         context = self._context
-        beacon = beacons.decode_beacon(now, body)
+        beacon = beacons.decode_beacon(now, flags, body)
         destinations = self._neighbours.destinations
         for request in beacon.requests if context.is_router(context.node_id) else ():
             destinations.requests.add_request(now, request)
@@ -198,8 +199,15 @@ class Advertiser:
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
 
-    def _get_flags(self) -> int:
+    def _create_beacon(self, announcement: beacons.Announcement | None) -> Beacon:
+        beacon = Beacon(beacons.encode_position(self._position, self._plan), [], b"", announcement)
+        space = self._measure_space(beacon) - beacons.ROUTE_BYTES
+        delays_s = beacons.trim_delays(self.path_delays.list_delays_s(), space)
+        return beacon._replace(path_delays_s=delays_s)
+
+    def _get_flags(self, beacon: Beacon) -> int:
         flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
+        flags |= bool(beacon.path_delays_s) * beacons.HAS_DELAYS
         return flags | self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
 
     def _compute_table_period(self, factor: float) -> int:
@@ -231,12 +239,11 @@ class Advertiser:
     def _send_beacon(self, now: float) -> None:
         context = self._context
         self._counter += 1
-        flags = self._get_flags() | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
         has_announcement = is_due or self.announcements.has_changes
-        position = beacons.encode_position(self._position, self._plan)
         announcement = self.announcements.pop_announcement() if has_announcement else None
-        beacon = Beacon(position, [], b"", announcement)
+        beacon = self._create_beacon(announcement)
+        flags = self._get_flags(beacon) | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         if self.is_relay:
             max_count = len(self._plan.tablet_ids) + _MAX_CHANGE_COUNT
             routes = self._vector.pop_changes(max_count, self._measure_space(beacon))
@@ -268,8 +275,9 @@ class Advertiser:
             self._schedule_early_beacon()
 
     def _measure_space(self, beacon: Beacon) -> int:
-        """Return the bytes that the announcement of `beacon` leaves for records and routes."""
+        """Return the bytes that `beacon` leaves for records and routes."""
         space = self._context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
+        space -= len(beacon.path_delays_s)
         if beacon.announcement:
             space -= beacons.ANNOUNCEMENT_OVERHEAD_BYTES + len(beacon.announcement.payload)
         return space

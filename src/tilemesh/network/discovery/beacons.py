@@ -2,8 +2,9 @@
 
     broadcast = hello prefix, flags, counter, timestamp, (payload | beacon), tag
     timestamp = 32 bits of the sender's logical clock; see `replay_filter`
-    beacon    = position, counts, [announcement], request*, record*, route word*
+    beacon    = position, counts, [delays], [announcement], request*, record*, route word*
     counts    = has_announcement bit, 2-bit route coverage, 2-bit request count, 3-bit record count
+    delays    = if a flag says so, per tablet: has_next bit, 7-bit square root of the path delay
     request   = node id, age in seconds
     announcement = 4-bit tablet index, 4-bit length, 16-bit version, payload
     position  = three signed 16-bit offsets from the entrance
@@ -50,6 +51,7 @@ REQUESTS_ROUTES: Final = 0x08
 IS_SEARCH_BLOCKED: Final = 0x10
 IS_TIMESTAMP: Final = 0x20
 """With `IS_MESSAGE`: there is no payload to deliver."""
+HAS_DELAYS: Final = 0x80
 
 _HEADER: Final = struct.Struct(">HBBI")
 _POSITION: Final = struct.Struct(">3h")
@@ -61,6 +63,9 @@ _HAS_ANNOUNCEMENT: Final = 0x80
 _COVERAGE_SHIFT: Final = 5
 _REQUEST_COUNT_SHIFT: Final = 3
 _AGE_UNIT_S: Final = 2.0
+_DELAY_UNIT_S: Final = 1 / 400
+_MAX_TABLET_COUNT: Final = 16
+_MIN_DELAY_S: Final = 0.05
 _SALT: Final = bytes((frames.FORMAT_VERSION,))
 
 
@@ -105,6 +110,8 @@ class Beacon(NamedTuple):
     announcement: Announcement | None = None
     requests: Sequence[RouteRequest] = ()
     coverage: RouteCoverage = RouteCoverage.CHANGES
+    path_delays_s: Sequence[float] = ()
+    """By index in `plan.tablet_ids`; 0 where omitted."""
 
 
 def encode_position(position: Vector, plan: MissionPlan) -> bytes:
@@ -142,7 +149,7 @@ def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, i
 def encode_beacon(now: float, beacon: Beacon) -> bytes:
     counts = _HAS_ANNOUNCEMENT * bool(beacon.announcement) | len(beacon.records)
     counts |= beacon.coverage << _COVERAGE_SHIFT | len(beacon.requests) << _REQUEST_COUNT_SHIFT
-    parts = [beacon.position, bytes((counts,))]
+    parts = [beacon.position, bytes((counts,)), _encode_delays(beacon.path_delays_s)]
     if beacon.announcement:
         tablet_index, version, payload = beacon.announcement
         parts += _ANNOUNCEMENT.pack(tablet_index << 4 | len(payload), version), payload
@@ -154,9 +161,11 @@ def encode_beacon(now: float, beacon: Beacon) -> bytes:
     return b"".join(parts) + beacon.routes
 
 
-def decode_beacon(now: float, body: bytes) -> Beacon:
+def decode_beacon(now: float, flags: int, body: bytes) -> Beacon:
     start, announcement = POSITION_BYTES + 1, None
     counts = int.from_bytes(body[POSITION_BYTES:start])
+    delays_s = _decode_delays(body[start:]) if flags & HAS_DELAYS else ()
+    start += len(delays_s)
     if counts & _HAS_ANNOUNCEMENT:
         header = body[start : start + _ANNOUNCEMENT.size].ljust(_ANNOUNCEMENT.size)
         packed, version = _ANNOUNCEMENT.unpack(header)
@@ -176,7 +185,28 @@ def decode_beacon(now: float, body: bytes) -> Beacon:
         RouteRequest(node_id, now - age_s)
         for node_id, age_s in _REQUEST.iter_unpack(body[start:middle])
     ]
-    return Beacon(body[:POSITION_BYTES], records, body[end:], announcement, requests, coverage)
+    position = body[:POSITION_BYTES]
+    return Beacon(position, records, body[end:], announcement, requests, coverage, delays_s)
+
+
+def trim_delays(delays_s: Sequence[float], space: int) -> Sequence[float]:
+    """Return the delays that a beacon carries in `space` bytes: none while the feed is idle."""
+    indices = (index for index, delay_s in enumerate(delays_s) if delay_s >= _MIN_DELAY_S)
+    return delays_s[: min(max(0, space), max(indices, default=-1) + 1)]
+
+
+def _encode_delays(delays_s: Sequence[float]) -> bytes:
+    return bytes(
+        (index + 1 < len(delays_s)) << 7 | min(0x7F, round(math.sqrt(delay_s / _DELAY_UNIT_S)))
+        for index, delay_s in enumerate(delays_s)
+    )
+
+
+def _decode_delays(data: bytes) -> tuple[float, ...]:
+    count = next((index + 1 for index, code in enumerate(data) if code <= 0x7F), None)
+    if count is None or count > _MAX_TABLET_COUNT:
+        raise MalformedFrameError(f"path delays do not end within {_MAX_TABLET_COUNT} bytes")
+    return tuple((code & 0x7F) ** 2 * _DELAY_UNIT_S for code in data[:count])
 
 
 def _decode_age(now: float, age: int) -> float:

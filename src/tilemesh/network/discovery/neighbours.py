@@ -5,7 +5,7 @@ A silent neighbour is probed if both ends have landed, so congestion alone never
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Final
 
@@ -66,6 +66,8 @@ class NeighbourEntry:
     is_landed: bool = False
     is_search_blocked: bool = False
     link_cost: int = HOP_COST
+    path_delays_s: Sequence[float] = ()
+    """By index in `plan.tablet_ids`."""
     beacon_at: float = 0.0
     table_at: float = 0.0
     """When its routing table last arrived, or was asked for."""
@@ -140,6 +142,7 @@ class NeighbourTable:
         if entry.is_relay and not is_relay:
             entry.costs = bytearray((UNREACHABLE,)) * len(entry.costs)
         entry.position, entry.is_relay, entry.beacon_at = beacon.position, is_relay, now
+        entry.path_delays_s = beacon.path_delays_s
         entry.is_landed = bool(flags & beacons.IS_LANDED)
         entry.is_search_blocked = bool(flags & beacons.IS_SEARCH_BLOCKED)
         self._update_cost(now, entry)

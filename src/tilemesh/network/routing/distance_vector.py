@@ -111,6 +111,10 @@ class DistanceVector:
         row = self._find_row(destination)
         return UNREACHABLE if row is None else self._costs[row]
 
+    def get_next_hop(self, destination: int) -> int:
+        row = self._find_row(destination)
+        return NO_NODE if row is None else int(self._routes["next_hop"][row])
+
     def get_advance_time(self, destination: int) -> float:
         """Return when the sequence number of `destination` last advanced, as it does if alive."""
         row = self._find_row(destination)
