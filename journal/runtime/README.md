@@ -11,6 +11,7 @@ Drivers, hosts, clocks and commands.
 | [kernel-cache](decisions/kernel-cache.md) | Key each cached kernel by everything that it embeds |
 | [first-start](decisions/first-start.md) | Compile kernels on all cores, and build the ground truth during the flight |
 | [launch-ids](decisions/launch-ids.md) | Launch ids, and mission time from beacons |
+| [incident](decisions/incident.md) | Tablets hold the site's history, and each sortie has its own range of epochs |
 
 ## Bugs
 

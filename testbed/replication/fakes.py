@@ -81,7 +81,7 @@ class FakeDisk:
             self.database.rollback()
             source.backup(self.database)
             self.database.execute("BEGIN")
-        self.redo_file = FakeFile(redo_image)
+        self.redo_file, self.archive_file = FakeFile(redo_image), FakeFile()
         self.syncs_until_power_loss = math.inf
         self.is_failing = False
         self.on_sync = lambda: None

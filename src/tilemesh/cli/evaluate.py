@@ -18,7 +18,7 @@ def replay_logs(
         bool, typer.Option("--json", help="Print one line per applied delta on each replica.")
     ] = False,
 ) -> None:
-    """Rebuild every tile from each replica's log, and compare it with the stored tile."""
+    """Rebuild every tile from each log and archive, and compare it with the stored tile."""
     from tilemesh.evaluation.audit.replay import replay_run
 
     result = replay_run(directory)
@@ -29,7 +29,7 @@ def replay_logs(
     outcome = f"{len(result.mismatches):,} mismatches" if result.mismatches else "all bit-exact"
     typer.echo(
         f"Replayed {len(result.applied):,} deltas into {result.tile_copy_count:,} tile copies "
-        f"on {result.replica_count} replicas: {outcome}.",
+        f"on {_describe_sources(result.replica_count, result.archive_count)}: {outcome}.",
         err=as_json,
     )
     raise typer.Exit(1 if result.mismatches else 0)
@@ -48,10 +48,16 @@ def audit_promises(directory: RunPath) -> None:
     failure = f"the audit FAILED. Violations: {len(result.violations):,}."
     typer.echo(
         f"Checked {result.acknowledged_count:,} acknowledgements, {result.refused_count:,} "
-        f"refusals and {result.read_count:,} reads against {result.replica_count} replicas: "
+        f"refusals and {result.read_count:,} reads against "
+        f"{_describe_sources(result.replica_count, result.archive_count)}: "
         + (failure if result.violations else "all five promises hold.")
     )
     raise typer.Exit(1 if result.violations else 0)
+
+
+def _describe_sources(replica_count: int, archive_count: int) -> str:
+    archives = f" and {archive_count} archive{'s' * (archive_count > 1)}"
+    return f"{replica_count} replicas{archives * bool(archive_count)}"
 
 
 def write_reports(directory: RunPath) -> None:

@@ -29,7 +29,7 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.json_files import read_versioned_json, replace_file, write_json
-from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.records import SHUTDOWN_TARGET, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
@@ -125,10 +125,14 @@ def _read_reference_count(directory: RunDirectory) -> int | None:
 
 
 def list_outages(plan: MissionPlan, run: RunRecord) -> list[Outage]:
+    """A shutdown counts as an endless pause, so that `final_recall` includes what its scout saw."""
     node_ids = {plan.get_node_name(node_id): node_id for node_id in range(plan.drone_count + 1)}
     return [
         Outage(
-            node_ids[name], fault.kind, fault.at_s, np.inf if fault.end_s is None else fault.end_s
+            node_ids[name],
+            "pause" if fault.target == SHUTDOWN_TARGET else fault.kind,
+            fault.at_s,
+            np.inf if fault.end_s is None else fault.end_s,
         )
         for fault in run.list_faults_and_collisions()
         for name in fault.nodes

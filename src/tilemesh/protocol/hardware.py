@@ -101,6 +101,10 @@ class Disk(Protocol):
     def redo_file(self) -> File:
         """A replica's redo log."""
 
+    @property
+    def archive_file(self) -> File:
+        """A tablet's archive of the shards' logs."""
+
     def sync(self) -> None:
         """Commit and fsync. A crash discards all writes since the last `sync`.
 

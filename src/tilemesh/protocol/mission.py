@@ -5,6 +5,7 @@ A node's role comes from the roster: `tablet_ids`, `replica_ids` and `scout_ids`
 
 import bisect
 import hashlib
+import math
 from collections.abc import Sequence
 from typing import Final, Literal
 
@@ -97,6 +98,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """The mission time at which the sensors stop. A node takes it from its scenario."""
     launch_id: int = PLANNED_LAUNCH_ID
     """Tells apart the flights with one `key`. A tablet on the hardware API draws it."""
+    radio_time_s: float | None = None
+    """This long after its launch, a drone stops. With a limit, the tablets archive the logs."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""
@@ -139,6 +142,15 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         drone_ids = *self.replica_ids, *self.scout_ids
         index = 0 if node_id in self.tablet_ids else drone_ids.index(node_id)
         return index * self.navigation.launch_interval_s
+
+    def get_radio_end_s(self, node_id: int) -> float:
+        """Return when the drone's chip and radio stop; infinite without a limit."""
+        return self.get_launch_time_s(node_id) + (self.radio_time_s or math.inf)
+
+    @property
+    def radio_end_s(self) -> float:
+        """When the first drone stops."""
+        return self.radio_time_s or math.inf
 
     def get_node_name(self, node_id: int) -> str:
         return "tablet" if node_id == TABLET_ID else f"{self.get_role(node_id)}-{node_id:03d}"

@@ -20,6 +20,7 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import remove_epoch
+from tilemesh.replication.archive.messages import ArchiveRequest
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import DivergedLogError
 from tilemesh.replication.raft.messages import (
@@ -328,6 +329,9 @@ class ReplicationService:
             self._context.send_message(
                 tablet_id, shard.create_report(), key=("copy", message.shard)
             )
+        elif isinstance(message, ArchiveRequest) and (shard := self._shards.get(message.shard)):
+            shard.archive_server.handle_request(now, tablet_id, message)
+            self._touched_shards[message.shard] = shard
         elif isinstance(message, ForceRecovery):
             self._handle_recovery(now, message)
 

@@ -21,6 +21,7 @@ from tilemesh.protocol.messages import (
     Unsigned,
     Withdrawal,
 )
+from tilemesh.replication.archive.messages import ARCHIVE_MESSAGE_TYPES
 from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
@@ -164,6 +165,7 @@ MESSAGE_TYPES: Final = (
     RestoreRequest,
     RestoreReply,
     Withdrawal,
+    *ARCHIVE_MESSAGE_TYPES,
 )
 
 _ENCODER: Final = msgspec.msgpack.Encoder()

@@ -1,6 +1,6 @@
 """A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`.
 
-A replica also has a redo log beside it, which shares the flash.
+Beside it, a replica has a redo log, which shares the flash, and a tablet has its archive.
 """
 
 import errno
@@ -49,6 +49,7 @@ class SqliteDisk:
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
         self.redo_file = FlashFile(get_redo_path(path), use_fsync, self._resize_redo_file)
+        self.archive_file = FlashFile(get_archive_path(path), use_fsync)
         self._shared_page_count: int | None = None
         """The limit of the database and the redo log together."""
         self._inodes: dict[str, int] = {}
@@ -201,7 +202,9 @@ class SqliteDisk:
 class FlashFile:
     """Opened for each call, so that no write goes to a file that has lost its name."""
 
-    def __init__(self, path: Path, use_fsync: bool, resize: Callable[[int, int], None]) -> None:
+    def __init__(
+        self, path: Path, use_fsync: bool, resize: Callable[[int, int], None] = lambda *_: None
+    ) -> None:
         """`resize` is called with the old and the new size, and raises if the flash is full."""
         self._path, self._use_fsync, self._resize = path, use_fsync, resize
         self._is_name_synced = False
@@ -244,6 +247,10 @@ class FlashFile:
 
 def get_redo_path(database_path: Path) -> Path:
     return Path(f"{database_path}.redo")
+
+
+def get_archive_path(database_path: Path) -> Path:
+    return database_path.with_suffix(".archive")
 
 
 def _count_pages(size_bytes: int) -> int:

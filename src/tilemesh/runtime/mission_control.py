@@ -87,6 +87,7 @@ class MissionControl:
             building_digest=self._mission.world.building.compute_digest(),
             faults=(*begun, *unreached),
             collisions=tuple(self.injector.collisions),
+            shutdowns=tuple(self.injector.shutdowns),
         )
 
     def get_leader_loads(self) -> LeaderLoads:
@@ -119,7 +120,7 @@ class MissionControl:
                 return False
             for shard, status in record.status.get("shards", {}).items():
                 shards.setdefault(shard, {})[node_id] = status
-        replica_ids = set(range(1, self._mission.plan.replica_count + 1)) - self.injector.lost_ids
+        replica_ids = set(self._mission.plan.replica_ids) - self.injector.lost_ids
         if not all(_is_shard_converged(statuses, replica_ids) for statuses in shards.values()):
             return False
         if not _are_logs_restored(node_statuses):

@@ -14,6 +14,7 @@ EndReason = Literal["drained", "timeout", "stopped", "interrupted"]
 
 CRASH_KINDS: Final = frozenset({"crash", "destroy", "wipe", "rollback"})
 """The faults that kill a node, and so discard what it holds in memory."""
+SHUTDOWN_TARGET: Final = "radio_time"
 _MAX_OUTAGE_SKEW_S: Final = 3.0
 """The nodes of one host write their last records at different times."""
 
@@ -89,6 +90,15 @@ class CollisionRecord(msgspec.Struct, frozen=True):
     position: Vector
 
 
+class ShutdownRecord(msgspec.Struct, frozen=True):
+    """A drone that reached the end of `swarm.radio_time_s`."""
+
+    node: str
+    t: float
+    is_at_entrance: bool
+    """It had landed where its disk can be read. Any other disk is lost."""
+
+
 class OutageRecord(msgspec.Struct, frozen=True):
     """A period without a record of a node, which no fault of the scenario explains."""
 
@@ -142,6 +152,7 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
     """Shows whether a mesh or a recording is still the one of this run."""
     outages: tuple[OutageRecord, ...] = ()
     """Only in a collected run."""
+    shutdowns: tuple[ShutdownRecord, ...] = ()
 
     def get_end_time(self, name: str) -> float:
         """Return when the node was destroyed, or else `end_s`."""
@@ -151,7 +162,11 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
         )
 
     def list_faults_and_collisions(self) -> list[FaultRecord]:
-        """Return the faults, and with an `index` of -1 each collision (`destroy`) and outage."""
+        """Return the faults, and with an `index` of -1 each collision, outage and shutdown.
+
+        A collision is a `destroy`. So is a shutdown, which has the target `SHUTDOWN_TARGET`, unless
+        its disk can be read.
+        """
         collisions = (
             FaultRecord(
                 index=-1,
@@ -169,4 +184,15 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
             )
             for o in self.outages
         )
-        return [*self.faults, *collisions, *outages]
+        shutdowns = (
+            FaultRecord(
+                index=-1,
+                kind="crash" if item.is_at_entrance else "destroy",
+                target=SHUTDOWN_TARGET,
+                at_s=item.t,
+                end_s=None,
+                nodes=(item.node,),
+            )
+            for item in self.shutdowns
+        )
+        return [*self.faults, *collisions, *outages, *shutdowns]

@@ -115,6 +115,10 @@ class SwarmSection(Section, frozen=True):
     """Time in the air, after which a drone stops moving and sensing. Off by default, so that a
     scenario without the key keeps its meaning; set it to size a swarm of real drones. See
     journal/measurement/decisions/harder-physics.md."""
+    radio_time_s: PositiveSeconds | None = None
+    """This long after its launch, a drone's chip and radio stop, so the tablets archive the logs
+    before. Off by default, since the archive costs air time; set it whenever the drones' disks
+    may not come back. See journal/runtime/decisions/incident.md."""
 
     @property
     def is_exploring(self) -> bool:

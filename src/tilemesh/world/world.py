@@ -135,6 +135,7 @@ class World:
             site_offset=self.building.site_offset,
             site_rotation=self.building.site_rotation,
             duration_s=scenario.duration_s,
+            radio_time_s=scenario.swarm.radio_time_s,
         )
 
     def compute_station_checksum(self) -> float:

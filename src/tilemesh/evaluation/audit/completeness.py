@@ -18,7 +18,7 @@ from tilemesh.runtime.disk_progress import describe_outdated_disk
 from tilemesh.runtime.history_owners import count_history_records
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import read_damaged_tail
-from tilemesh.runtime.records import CRASH_KINDS, FaultRecord, RunRecord
+from tilemesh.runtime.records import CRASH_KINDS, SHUTDOWN_TARGET, FaultRecord, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -41,7 +41,8 @@ def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
     So is what a disk lacks after a fault of the scenario has killed its node.
     """
     losses = list_disk_losses(directory)
-    crashes = [f for f in _list_faults(directory) if f.index >= 0 and f.kind in CRASH_KINDS]
+    faults = (f for f in _list_faults(directory) if f.index >= 0 or f.target == SHUTDOWN_TARGET)
+    crashes = [fault for fault in faults if fault.kind in CRASH_KINDS]
     for node_id in range(plan.replica_count + 1):
         name = plan.get_node_name(node_id)
         path = directory.get_database_path(name).relative_to(directory.path)

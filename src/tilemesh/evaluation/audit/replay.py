@@ -5,7 +5,7 @@ stale delta stores a tile that this replay does not reproduce.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -21,11 +21,18 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.messages import Quality, Restored, RestoredDelta, RestoredView, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
+from tilemesh.runtime.archive_files import list_archive_paths
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import check_model, check_model_hashes
+from tilemesh.runtime.tablet_views import (
+    check_model,
+    check_model_hashes,
+    group_views_by_tile,
+    read_tablet_views,
+)
 
 TILES_PER_TASK: Final = 32
 
@@ -48,6 +55,7 @@ class ReplayResult:
     mismatches: list[str]
     replica_count: int
     tile_copy_count: int
+    archive_count: int = 0
 
 
 class TileReplay:
@@ -198,6 +206,8 @@ class TileReplays:
     def find_mismatches(self) -> Iterator[str]:
         """Describe each replica whose stored tile is not what its log produces."""
         for name, log in self.logs.items():
+            if log.is_on_tablet:
+                continue
             version = self.get_version(name)
             stored_version = log.stored.version if log.stored else 0
             if stored_version != version:
@@ -208,13 +218,25 @@ class TileReplays:
             elif log.stored and not self.replays[name].states[version].matches(log.stored.data):
                 yield f"{name} stores tile {self.tile} with content that its log does not produce"
 
+    def find_view_mismatches(self, name: str, views: Iterable[StoredView]) -> Iterator[str]:
+        """Describe each view on a tablet whose version its archive produces with other content."""
+        replay, last_epoch = self.replays[name], self.logs[name].applied_epoch
+        for view in views:
+            count, is_current = remove_epoch(view.version), get_epoch(view.version) == last_epoch
+            is_archived = is_current and count <= self.get_version(name)
+            if is_archived and replay.states[count].digest != view.digest:
+                yield (
+                    f"{name} stores version {view.version} of tile {self.tile} with content "
+                    "that its archive does not produce"
+                )
+
 
 def format_digest(item: TileState | TileView) -> str:
     return f"{item.digest:08x}"
 
 
 def replay_run(path: str | Path) -> ReplayResult:
-    """Replay every replica's log, and compare the result with that replica's stored tiles."""
+    """Replay every log, and compare the result with the tiles that are stored beside it."""
     directory = RunDirectory(path)
     plan = directory.read_plan()
     check_disks(directory, plan)
@@ -222,6 +244,10 @@ def replay_run(path: str | Path) -> ReplayResult:
     check_model(directory, model)
     check_model_hashes(directory, model, {submit.model_hash for submit in logs.list_submits()})
     tile_events = read_history(directory).tile_events if any(logs.epochs.values()) else {}
+    tablet_views = {
+        name: group_views_by_tile(read_tablet_views(directory).views)
+        for name in list_archive_paths(directory, plan)
+    }
 
     def replay_tile(tile: int) -> tuple[list[AppliedDelta], list[str]]:
         replays = TileReplays(model, plan, tile, logs.tiles[tile])
@@ -242,7 +268,11 @@ def replay_run(path: str | Path) -> ReplayResult:
             for name, replay in replays.replays.items()
             for version, submit in enumerate(replays.list_applied(name), 1)
         ]
-        return applied, list(replays.find_mismatches())
+        mismatches = list(replays.find_mismatches())
+        for name, views in tablet_views.items():
+            if name in replays.logs:
+                mismatches += replays.find_view_mismatches(name, views.get(tile, ()))
+        return applied, mismatches
 
     results = list(map_in_workers(replay_tile, sorted(logs.tiles), chunk_size=TILES_PER_TASK))
     return ReplayResult(
@@ -250,4 +280,5 @@ def replay_run(path: str | Path) -> ReplayResult:
         [*logs.errors.values(), *(text for _, mismatches in results for text in mismatches)],
         logs.replica_count,
         sum(len(copies) for copies in logs.tiles.values()),
+        logs.archive_count,
     )

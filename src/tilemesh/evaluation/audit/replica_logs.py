@@ -1,10 +1,10 @@
-"""Loads every replica's log and stored tiles, grouped by tile."""
+"""Loads every replica's log and stored tiles, and every tablet's archive, grouped by tile."""
 
 import sqlite3
 import zlib
 from collections import Counter, defaultdict
 from contextlib import closing
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Final, Self
 
 import msgspec
@@ -12,9 +12,11 @@ import msgspec
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Submit
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.storage import archives, store
+from tilemesh.runtime.archive_files import list_archive_paths, read_archive
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -36,6 +38,8 @@ class TileLog:
     epoch_starts: dict[int, int] = field(default_factory=lambda: {0: 0})
     """For each epoch of the shard's log, how many of `submits` precede it."""
     applied_epoch: int = 0
+    is_on_tablet: bool = False
+    """An archive stores no tile, and does not count as one of a delta's two copies."""
 
 
 @dataclass
@@ -51,6 +55,7 @@ class ReplicaLogs:
     rebuilding: set[tuple[str, int]] = field(default_factory=set)
     """(replica, shard) pairs in which the replica has lost its state and not yet caught up."""
     replica_count: int = 0
+    archive_count: int = 0
     errors: dict[str, str] = field(default_factory=dict)
     """By replica name, for each disk that cannot be read."""
 
@@ -107,6 +112,25 @@ def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs
         lambda name: _read_replica(directory, name), existing_names, chunk_size=_REPLICAS_PER_TASK
     ):
         logs.merge_logs(disk_logs)
+    for name, path in list_archive_paths(directory, plan).items():
+        logs.merge_logs(_group_archive(name, read_archive(path, plan)))
+        logs.archive_count += 1
+    return logs
+
+
+def _group_archive(name: str, archive: Archive) -> ReplicaLogs:
+    """A branch that a leader of the same epoch has replaced was never committed, and is omitted."""
+    logs = ReplicaLogs()
+    for shard, tree in archive.trees.items():
+        branches = [(list(enumerate(log.entries, 1)), log.commit_index) for log in tree.list_logs()]
+        (entries, commit_index), *other_branches = branches
+        logs.epochs[shard] = _find_last_epoch(entries[:commit_index])
+        for tile, tile_log in _group_entries(shard, entries, commit_index).items():
+            logs.tiles[tile][name] = replace(tile_log, is_on_tablet=True)
+        for other_entries, _ in other_branches:
+            if _find_last_epoch(other_entries) < _find_last_epoch(entries):
+                for tile, tile_log in _group_entries(shard, other_entries, 0).items():
+                    logs.archives[tile].append(tile_log)
     return logs
 
 

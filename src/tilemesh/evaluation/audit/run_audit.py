@@ -44,6 +44,9 @@ class AuditResult:
     replica_count: int
     parameter_bytes: int = 0
     """The parameters in use in the last version of every tile."""
+    acknowledged_lost: int = 0
+    """The acknowledged deltas that are in no log. Each is a violation too."""
+    archive_count: int = 0
 
 
 def audit_run(path: str | Path) -> AuditResult:
@@ -56,12 +59,13 @@ def audit_run(path: str | Path) -> AuditResult:
 def audit_history(directory: RunDirectory, history: History) -> AuditResult:
     auditor = _Auditor(directory, history)
     violations = auditor.read_errors + _check_delta_ids(history)
-    parameter_bytes = 0
-    for tile_violations, tile_bytes in map_in_workers(
+    parameter_bytes = lost_count = 0
+    for tile_violations, tile_bytes, tile_lost_count in map_in_workers(
         auditor.audit_tile, auditor.list_tiles(), chunk_size=TILES_PER_TASK
     ):
         violations += tile_violations
         parameter_bytes += tile_bytes
+        lost_count += tile_lost_count
     return AuditResult(
         [f"promise {promise}: {text}" for promise, text in sorted(violations, key=itemgetter(0))],
         len(history.acks),
@@ -69,6 +73,8 @@ def audit_history(directory: RunDirectory, history: History) -> AuditResult:
         sum(isinstance(e, ReadEvent) for events in history.tile_events.values() for e in events),
         auditor.logs.replica_count,
         parameter_bytes,
+        lost_count,
+        auditor.logs.archive_count,
     )
 
 
@@ -102,10 +108,10 @@ class _Auditor:
     def list_tiles(self) -> list[int]:
         return sorted({*self.logs.tiles, *self._history.tile_events, *self._tablet_views})
 
-    def audit_tile(self, tile: int) -> tuple[list[Violation], int]:
-        """Return the violations on `tile`, and the bytes of its parameters."""
+    def audit_tile(self, tile: int) -> tuple[list[Violation], int, int]:
+        """Return the violations on `tile`, the bytes of its parameters, and its lost deltas."""
         if not 0 <= tile < self._plan.grid.tile_count:
-            return [(5, f"a record names tile {tile}, which is outside the grid")], 0
+            return [(5, f"a record names tile {tile}, which is outside the grid")], 0, 0
         events: list[HistoryEvent] = list(self._history.tile_events.get(tile, ()))
         events += map(self._convert_stored_view, self._tablet_views.get(tile, ()))
         logs, superseded_logs = self.logs.split_logs(tile)
@@ -119,7 +125,11 @@ class _Auditor:
             lambda t: self._list_lost_disks(tile, t),
             self._boot_periods_s,
         )
-        return list(audit.find_violations()), audit.count_parameter_bytes()
+        return (
+            list(audit.find_violations()),
+            audit.count_parameter_bytes(),
+            audit.count_lost_deltas(),
+        )
 
     def _convert_stored_view(self, row: StoredView) -> ReadEvent:
         """The operator reads the tablet's database, so each stored view is checked as a read."""

@@ -58,6 +58,10 @@ class TileAudit:
         yield from self._check_order()
         yield from self._check_contents()
 
+    def count_lost_deltas(self) -> int:
+        """Return how many acknowledged deltas are in no log, not even a superseded one."""
+        return len({ack.delta for ack in self._acks} - self._holders.keys() - self._superseded_ids)
+
     def count_parameter_bytes(self) -> int:
         return self._replay.states[self._version].count_parameter_bytes()
 
@@ -164,13 +168,15 @@ class TileAudit:
 
     def _check_copies(self, ack: AckEvent) -> Iterator[Violation]:
         holders = self._holders.get(ack.delta, set())
+        replicas = {name for name in holders if not self._replays.logs[name].is_on_tablet}
         submit = self._submits.get(ack.delta)
         if not holders and ack.delta in self._superseded_ids:
             yield 1, f"{_describe_delta(ack)} was acknowledged, but is only in a superseded log"
         elif not holders:
             yield 1, f"{_describe_delta(ack)} was acknowledged, but is on no replica"
-        elif len(holders) < 2 and self._list_lost_disks((submit or ack).t) <= holders:
-            yield 1, f"{_describe_delta(ack)} was acknowledged, but is only on {min(holders)}"
+        elif len(replicas) < 2 and self._list_lost_disks((submit or ack).t) <= replicas:
+            names = " and ".join(sorted(holders))
+            yield 1, f"{_describe_delta(ack)} was acknowledged, but is only on {names}"
 
     @cached_property
     def _superseded_ids(self) -> set[str]:

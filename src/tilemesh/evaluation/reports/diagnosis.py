@@ -68,6 +68,8 @@ def list_full_disks(nodes: Sequence[NodeSeries], flash_bytes: int) -> tuple[str,
 def list_stalled_shards(
     directory: RunDirectory, run: RunRecord, nodes: Sequence[NodeSeries], full_disks: Sequence[str]
 ) -> Iterator[StalledShard]:
+    if run.shutdowns:  # Every shard has closed by then.
+        return
     down_nodes = list_down_nodes(run, nodes)
     faults = run.list_faults_and_collisions()
     lost_nodes = down_nodes.intersection(

@@ -126,6 +126,10 @@ class Report(FinalScores, frozen=True, kw_only=True):
     """Those that ended without a verified pose, and with samples that they could not write."""
     is_audited: bool = True
     """False for an invalid run that lacks records, such as those of a lost host."""
+    acknowledged_lost: int | None = None
+    """Acknowledged deltas in no log on a surviving tablet or a readable disk. None if unaudited."""
+    shutdown_count: int = 0
+    """The drones that reached the end of `swarm.radio_time_s`."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -183,6 +187,8 @@ def build_report(
         invalid_reasons=invalid_reasons,
         violations=(*run.violations, *(audit.violations if isinstance(audit, AuditResult) else ())),
         is_audited=isinstance(audit, AuditResult),
+        acknowledged_lost=audit.acknowledged_lost if isinstance(audit, AuditResult) else None,
+        shutdown_count=len(run.shutdowns),
         notes=(
             *world.building.notes,
             *world.building.warnings,

@@ -41,6 +41,11 @@ def _describe_faults(report: Report) -> Iterator[str]:
             yield f"{start} {last.at_s:.0f} s, a collapse: {last.note}."
         else:
             yield f"{start} {last.at_s:.0f} s, {last.kind} hit {nodes}.{note}"
+    if report.shutdown_count and report.acknowledged_lost is not None:
+        yield (
+            f"The radio time of {report.shutdown_count} drones ended, and "
+            f"{report.acknowledged_lost:,} acknowledged deltas were lost."
+        )
     if report.drone_collision_count:
         yield (
             f"Collisions with the building destroyed {report.drone_collision_count} of the "

@@ -41,6 +41,8 @@ class FeedReceiver:
         self._epochs: dict[int, int] = {}
         """By shard, the latest that this tablet has held or heard of."""
         self._blank_epochs: dict[int, int] = {}
+        self.has_spare_air_time = False
+        """The map has stopped growing, so other transfers do not delay it."""
         launch_s = len(plan.replica_ids) * plan.navigation.launch_interval_s
         for shard, center in enumerate(context.placement.centers):
             if len(tiles := context.placement.get_tiles(shard)):
@@ -109,6 +111,7 @@ class FeedReceiver:
     def poll(self, now: float) -> None:
         context, feeds = self._context, self.feeds.values()
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
+        self.has_spare_air_time = credit.has_permit and credit.accepts_refinements
         context.mesh.set_announcement(now, Announcement(self.nonce, credit).encode())
         for feed in feeds:
             for request in feed.pop_requests(now, self.nonce, context.mesh.get_retry_factor()):

@@ -14,6 +14,7 @@ from tilemesh.nodes.position_messages import REPORT_AGE_UNIT_S, PositionBatch
 from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import PriorityRegion, RegionDispatcher, TaskStatus
 from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.archiver import Archiver
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
@@ -28,6 +29,7 @@ from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.replication.archive.messages import ArchiveReply
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.registers.messages import HolderAnnouncement, RegisterReply
 from tilemesh.replication.sharding.placement import plan_shards
@@ -70,6 +72,7 @@ class Tablet(MeshNode):
         self._directory = ShardDirectory(context)
         self._stalls = StallMonitor(context, self._directory, self._views)
         self._restorer = ViewRestorer(context, self._directory, self._views)
+        self._archiver = Archiver(context, self._directory, now) if plan.radio_time_s else None
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
@@ -139,6 +142,8 @@ class Tablet(MeshNode):
                     self._feed.feeds[message.shard].request_deferred_views(now)
             case RegisterReply() | HolderAnnouncement():
                 self.operator_state.client.handle_message(now, source, message)
+            case ArchiveReply() if self._archiver:
+                self._archiver.handle_reply(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
@@ -176,6 +181,8 @@ class Tablet(MeshNode):
             self._regions.mark_region(now, priority_tiles, self._verifies_floor)
         self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now)
+        if self._archiver:
+            self._archiver.poll(now, self._feed.has_spare_air_time)
 
     def get_deadline(self) -> float:
         return min(self._mesh.get_deadline(), self._tick_s)
@@ -187,6 +194,7 @@ class Tablet(MeshNode):
         is_current = not self._store.is_loaded or self._feed.is_drained()
         is_current &= not (self._store.failure or self._restorer.list_deferred_tiles())
         is_current &= self.operator_state.is_drained(self._tick_s)
+        is_current &= not self._archiver or self._archiver.is_drained(self._tick_s)
         return {
             **super().get_status(),
             **self.operator_state.get_status(self._tick_s),
@@ -195,6 +203,7 @@ class Tablet(MeshNode):
             "storage_failure": self._store.failure,
             "stored_s": self._store.get_stored_time(),
             "view_bytes": self._view_bytes,
+            "archive": self._archiver.get_status() if self._archiver else None,
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
 
@@ -237,6 +246,8 @@ class Tablet(MeshNode):
                 self._times.record_observation(now, item.tile, item.observed_at)
         feed.record_batch(now, batch, deferred_tiles, is_stored)
         self._stalls.record_index(feed.tiles[0], batch.index)
+        if self._archiver:
+            self._archiver.record_index(batch.shard, batch.index)
 
     def _get_version(self, tile: int) -> int:
         return held.version if (held := self._views.get_name(tile)) else 0
@@ -317,6 +328,7 @@ class Tablet(MeshNode):
                 ],
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
+                archive=self._archiver.get_status() if self._archiver else None,
             )
         )
         if self._store.status:

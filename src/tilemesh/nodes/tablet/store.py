@@ -121,6 +121,18 @@ class ChangedCell(NamedTuple):
     t: Annotated[float, msgspec.Meta(ge=0)]
 
 
+class ArchiveStatus(msgspec.Struct, frozen=True):
+    """`viewer.api.status.ArchiveProgress` documents the fields."""
+
+    entry_count: int
+    pending_count: int
+    size_bytes: int
+    is_complete: bool
+    closing_s: float
+    radio_end_s: float
+    failure: str | None
+
+
 class SwarmStatus(msgspec.Struct, frozen=True):
     """What the tablet had heard from the swarm by mission time `t`."""
 
@@ -160,6 +172,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """When each tile was observed; see `TileTimes`. Empty stands for no tile."""
     restarted_at: float | None = None
     """Since when the tablet has listened without a gap, unless it has since the launch."""
+    archive: ArchiveStatus | None = None
+    """None without `MissionPlan.radio_time_s`."""
 
 
 class TabletStore:

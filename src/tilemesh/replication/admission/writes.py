@@ -30,6 +30,7 @@ from tilemesh.protocol.messages import (
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.replication.admission.grants import Grants
 from tilemesh.replication.admission.spread import is_spread
+from tilemesh.replication.archive.server import ArchiveServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
@@ -72,6 +73,7 @@ class WriteServer:
         machine: StateMachine,
         tiles: TileStore,
         reads: ReadServer,
+        archive_server: ArchiveServer,
     ) -> None:
         self._context = context
         self._log = log
@@ -79,6 +81,7 @@ class WriteServer:
         self._machine = machine
         self._tiles, self._versions = tiles, tiles.versions
         self._reads = reads
+        self._archive_server = archive_server
         self._pending: dict[DeltaId, _PendingDelta] = {}
         self._pending_counts: Counter[int] = Counter()
         self._unanswered: list[tuple[int, ReadRequest]] = []
@@ -138,7 +141,9 @@ class WriteServer:
         elif pending is not None:
             pending.client = client
             self._send_outcome(client, delta, Status.BUSY)
-        elif get_epoch(delta.base_version) != self._log.epoch:
+        elif get_epoch(delta.base_version) != self._log.epoch or (
+            not self._archive_server.accepts_deltas(now)
+        ):
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, OutcomeQuery):
             status = Status.UNKNOWN if self._can_accept(client, delta) else Status.BUSY
@@ -151,13 +156,13 @@ class WriteServer:
             self._send_outcome(client, delta, Status.BUSY)
 
     def handle_restore(
-        self, request: RestoreRequest, send_reply: Callable[[float, RestoreReply], None]
+        self, now: float, request: RestoreRequest, send_reply: Callable[[float, RestoreReply], None]
     ) -> None:
         """Ignore `request` if it cannot be taken now; its sender repeats it."""
         command_ids = tuple(command.delta_id for command in request.commands)
         if (
             request.epoch != self._log.epoch
-            or not self._can_append()
+            or not self._can_append(now)
             or not self._pending.keys().isdisjoint(command_ids)
         ):
             return
@@ -213,6 +218,7 @@ class WriteServer:
             or self.is_out_of_flash
             or len(self._pending) >= _MAX_PENDING_COUNT_FOR_GRANTS
             or self._is_base_queue_full()
+            or not self._archive_server.accepts_deltas(now)
         ):
             return False
         is_congested = self._is_congested(now)
@@ -237,7 +243,7 @@ class WriteServer:
         """
         if pending := self._pending.get(delta.delta_id):
             pending.client = client
-        if pending or not self._can_append():
+        if pending or not self._can_append(now):
             self._send_outcome(client, delta, Status.BUSY)
         elif isinstance(delta, Withdrawal) and delta.epoch == self._log.epoch:
             self.grants.close_grant(now, client, delta.tile)
@@ -246,13 +252,14 @@ class WriteServer:
         else:
             self._send_outcome(client, delta, Status.EARLIER_EPOCH)
 
-    def _can_append(self) -> bool:
+    def _can_append(self, now: float) -> bool:
         """Return whether the log takes a restored or a withdrawn delta now."""
         return (
             self._machine.epoch == self._log.epoch
             and len(self._pending) < self._limit_count(_MAX_PENDING_COUNT)
             and not self.leader.is_transferring
             and not self.is_out_of_flash
+            and not self._archive_server.is_closed(now)
         )
 
     def _is_restorable(self, delta_id: DeltaId, source_epoch: int) -> bool:

@@ -20,6 +20,7 @@ from tilemesh.protocol.messages import (
 )
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.admission.writes import WriteServer
+from tilemesh.replication.archive.server import ArchiveServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.messages import Append, GroupMessage, Heartbeat
@@ -75,6 +76,7 @@ class Shard:
             Dormancy(context, shard, self.log.configuration, now) if self.group.is_dormant else None
         )
         self._reads = ReadServer(context, self.log, tiles)
+        self.archive_server = ArchiveServer(context, self.log, self.group)
         self._restorer = Restorer(context, self.log, model)
         self.pending_restorations = PendingRestorations()
         self._gap_repair = GapRepair(context, self.log, now)
@@ -96,6 +98,7 @@ class Shard:
             + self.group.nbytes
             + self._machine.outcomes.nbytes
             + self._restorer.nbytes
+            + self.archive_server.nbytes
             + write_bytes
             + _READ_BYTES * (len(self._deferred_reads) + len(self._paused_s) // 4)
         )
@@ -193,7 +196,9 @@ class Shard:
         ):
             if message.epoch == self.log.epoch:
                 self.pending_restorations.record_request(now, source, message)
-            writes.handle_restore(message, lambda t, reply: self._send_restore(t, source, reply))
+            writes.handle_restore(
+                now, message, lambda t, reply: self._send_restore(t, source, reply)
+            )
 
     def handle_peer_message(self, now: float, source: int, message: GroupMessage) -> None:
         if isinstance(message, GapQuery):
@@ -309,7 +314,13 @@ class Shard:
         unapplied_count = self.log.last_index - self.log.record.applied_index
         if leader and self._writes is None and unapplied_count <= _MAX_UNAPPLIED_COUNT:
             self._writes = WriteServer(
-                self._context, self.log, leader, self._machine, self._tiles, self._reads
+                self._context,
+                self.log,
+                leader,
+                self._machine,
+                self._tiles,
+                self._reads,
+                self.archive_server,
             )
             self._announce_leadership(self._list_last_writers())
         return self._writes

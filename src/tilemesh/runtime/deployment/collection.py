@@ -181,6 +181,7 @@ def _merge_results(results: dict[str, list[RunRecord]], last_s: float) -> RunRec
     return replace(
         base,
         collisions=tuple({item.node: item for r in records for item in r.collisions}.values()),
+        shutdowns=tuple({item.node: item for r in records for item in r.shutdowns}.values()),
         process_count=sum(process_counts),
         peak_pss_bytes=sum(max(r.peak_pss_bytes for r in starts) for starts in results.values()),
         mean_stall_share=statistics.fmean(stall_shares, process_counts),

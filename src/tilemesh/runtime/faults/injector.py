@@ -8,18 +8,20 @@ that a paused node can be killed.
 import math
 import shutil
 from collections.abc import Callable, Collection
+from contextlib import suppress
 from functools import partial
 from heapq import heappop, heappush
 from itertools import count
 from pathlib import Path
 from typing import Final, Protocol
 
-from tilemesh.runtime.disk import copy_database
+from tilemesh.runtime.disk import copy_database, get_archive_path
 from tilemesh.runtime.faults.events import list_fault_events
+from tilemesh.runtime.faults.shutdowns import has_landed_at_entrance
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
 from tilemesh.runtime.lost_maps import save_lost_map
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.records import CollisionRecord, FaultRecord
+from tilemesh.runtime.records import CollisionRecord, FaultRecord, ShutdownRecord
 from tilemesh.scenario.schema import Fault
 from tilemesh.world.radio.links import LinkFault
 
@@ -51,10 +53,12 @@ class FaultInjector:
         """Faults are drawn over all nodes, and applied to the processes of `local_ids`."""
         self.records: list[FaultRecord] = []
         self.collisions: list[CollisionRecord] = []
+        self.shutdowns: list[ShutdownRecord] = []
+        """Of the local drones."""
         self.lost_ids: set[int] = set()
         """Nodes that never return."""
         self._mission, self._driver = mission, driver
-        self._local_ids = frozenset(local_ids)
+        self._local_ids = self._hosted_ids = frozenset(local_ids)
         self._get_leader_loads = get_leader_loads
         self._down_ids: set[int] = set()
         self._destroyed_ids: set[int] = set()
@@ -70,6 +74,9 @@ class FaultInjector:
                 snapshot_s = max(0, fault.at_s - fault.rollback_s)
                 self._schedule(snapshot_s, partial(self._take_snapshots, index))
             self._schedule(fault.at_s, partial(self._begin_fault, index))
+        plan = mission.plan
+        for node_id in (*plan.replica_ids, *plan.scout_ids) if plan.radio_time_s else ():
+            self._schedule(plan.get_radio_end_s(node_id), partial(self._shut_down_drone, node_id))
 
     @property
     def next_action_s(self) -> float:
@@ -143,6 +150,24 @@ class FaultInjector:
 
     def _schedule(self, t: float, action: Callable[[], None]) -> None:
         heappush(self._actions, (t, next(self._sequence), action))
+
+    def _shut_down_drone(self, node_id: int) -> None:
+        mission, is_running = self._mission, not self.is_down(node_id)
+        self.lost_ids.add(node_id)
+        self._drawn_lost_ids.add(node_id)
+        if node_id in self._destroyed_ids:
+            return
+        self._destroyed_ids.add(node_id)
+        self._pause_indices.pop(node_id, None)
+        if is_running and node_id in self._local_ids:
+            self._driver.kill_node(node_id)
+        if node_id in self._hosted_ids:
+            name, t = mission.names[node_id], mission.plan.get_radio_end_s(node_id)
+            is_at_entrance = has_landed_at_entrance(mission, node_id, t)
+            self.shutdowns.append(ShutdownRecord(name, t, is_at_entrance))
+            directory = mission.directory.get_node_directory(name)
+            if not is_at_entrance and directory.exists():
+                _remove_directory(directory)
 
     def _begin_fault(self, index: int) -> None:
         mission = self._mission
@@ -227,6 +252,8 @@ class FaultInjector:
         snapshot_path = self._get_snapshot_path(index, node_id)
         if kind == "rollback" and snapshot_path.exists():
             snapshot_path.rename(database_path)
+            with suppress(FileNotFoundError):
+                get_archive_path(snapshot_path).rename(get_archive_path(database_path))
 
     def _take_snapshots(self, index: int) -> None:
         """Copy every disk, since the targets are drawn only when the fault begins."""
@@ -235,10 +262,13 @@ class FaultInjector:
             snapshot_path = self._get_snapshot_path(index, node_id)
             if database_path.exists() and not snapshot_path.exists():
                 copy_database(database_path, snapshot_path)
+                with suppress(FileNotFoundError):
+                    shutil.copy(get_archive_path(database_path), get_archive_path(snapshot_path))
 
     def _delete_snapshots(self, index: int) -> None:
         for node_id in self._mission.filter_disk_owners(self._local_ids):
-            self._get_snapshot_path(index, node_id).unlink(missing_ok=True)
+            (path := self._get_snapshot_path(index, node_id)).unlink(missing_ok=True)
+            get_archive_path(path).unlink(missing_ok=True)
 
     def _get_snapshot_path(self, index: int, node_id: int) -> Path:
         return self._mission.directory.path / f"snapshot-{index}-{node_id}.sqlite"

@@ -89,6 +89,23 @@ class DronePosition(ApiModel):
     """A replica cannot write its disk, or a flying scout has no usable frames."""
 
 
+class ArchiveProgress(ApiModel):
+    """The tablet's copy of the shards' logs."""
+
+    entry_count: int
+    pending_count: int
+    """Entries that are known to exist, and are not archived yet."""
+    size_bytes: int
+    is_complete: bool
+    """Every shard has closed, and all of its log is archived."""
+    closing_s: float
+    """The mission time from which the shards take no more updates."""
+    radio_end_s: float
+    """The mission time at which the first drone's radio stops."""
+    failure: str | None
+    """Why the tablet cannot write its archive. It retries by itself."""
+
+
 class Status(ApiModel):
     """Lists named `tile_*` are indexed by tile id."""
 
@@ -163,6 +180,8 @@ class Status(ApiModel):
     """Since when all mapped tiles of the region have been seen, once that follows its mark."""
     priority_seen_tiles: list[int]
     """The region's tiles that have been seen since it was marked."""
+    archive: ArchiveProgress | None
+    """Null unless the drones' radio time is limited."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -261,6 +280,9 @@ def get_status(
         if seen_times == region_times
         else None,
         priority_seen_tiles=list(seen_times),
+        archive=ArchiveProgress.model_validate(status.archive, from_attributes=True)
+        if status and status.archive
+        else None,
     )
 
 

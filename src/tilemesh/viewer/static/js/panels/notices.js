@@ -6,6 +6,7 @@ import { TileState, listTileFloors } from "../grid.js";
 import { describeListeningStart, getUnobservedAge } from "../observation.js";
 import { state, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
+import { listArchiveNotices } from "./archive.js";
 
 function describeSilence(status) {
   return status.cut_off_since_s === status.restarted_s
@@ -111,6 +112,7 @@ function* listNotices() {
     yield ["restart", `No record of this time: the tablet was down, or the record was lost.${map}`];
     return;
   }
+  yield* listArchiveNotices(status);
   if (status.storage_failure) {
     yield [
       "error",

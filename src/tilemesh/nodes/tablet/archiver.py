@@ -1,0 +1,217 @@
+"""Fetches every shard's log into the tablet's archive, before the drones' radios stop.
+
+The tablet asks, so it alone sets the load. It uses spare air time, until a shard's backlog nears
+the limit at which its leader would refuse deltas, or half of the radio time has passed.
+"""
+
+import logging
+import math
+import sqlite3
+from dataclasses import dataclass
+from typing import Final
+
+from tilemesh.network.requests import RequestTimers, RetrySchedule
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.store import ArchiveStatus
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.versions import remove_epoch
+from tilemesh.replication.archive.deadline import compute_backlog_limit, compute_closing_time
+from tilemesh.replication.archive.messages import (
+    LOG_START,
+    ArchiveReply,
+    ArchiveRequest,
+    LogPosition,
+)
+from tilemesh.replication.archive.store import Archive
+
+_SPARE_RATE_FRACTION: Final = 0.2
+_PRIORITY_RATE_FRACTION: Final = 0.4
+_MAX_BURST_S: Final = 0.5
+_MAX_REQUEST_COUNT: Final = 8
+"""First attempts that await their reply. A silent shard does not count, so it blocks no other."""
+_MIN_TIMEOUT_S: Final = 3.0
+_PACKET_BYTES: Final = 100
+_TYPICAL_ENTRY_BYTES: Final = 200
+_PRIORITY_BACKLOG_FRACTION: Final = 0.5
+_QUERY_INTERVAL_S: Final = 15.0
+"""The feed reveals most new entries sooner."""
+_CLOSED_QUERY_INTERVAL_S: Final = 2.0
+_VERIFY_INTERVAL_S: Final = 60.0
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(slots=True)
+class _ShardProgress:
+    retries: RetrySchedule
+    end: LogPosition = LOG_START
+    """Of the log that is being fetched, which after a recovery is not yet the latest one."""
+    known_index: int = 0
+    members: tuple[int, ...] = ()
+    request_id: int | None = None
+    requested_at: float = -math.inf
+    source_id: int | None = None
+    """The replica that has more entries to send."""
+    miss_count: int = 0
+    """Requests since the leader's last reply."""
+
+
+class Archiver:
+    def __init__(self, context: NodeContext, directory: ShardDirectory, now: float) -> None:
+        self._context, self._directory = context, directory
+        timers, placement = RequestTimers(context.mesh, _MIN_TIMEOUT_S), context.placement
+        self._shards = {
+            shard: _ShardProgress(RetrySchedule(timers))
+            for shard in sorted(set(placement.tile_shards))
+        }
+        self._archive: Archive | None = None
+        self._failure: str | None = None
+        self._budget_bytes, self._polled_at, self._verified_at = 0.0, now, now
+        self._verify_archive(now)
+
+    def get_status(self) -> ArchiveStatus:
+        shards = self._shards.values()
+        return ArchiveStatus(
+            entry_count=sum(shard.end.index for shard in shards),
+            pending_count=sum(max(0, shard.known_index - shard.end.index) for shard in shards),
+            size_bytes=self._archive.size_bytes if self._archive else 0,
+            is_complete=all(map(self._is_final, self._shards)),
+            closing_s=compute_closing_time(self._context.plan),
+            radio_end_s=self._context.plan.radio_end_s,
+            failure=self._failure,
+        )
+
+    def is_drained(self, now: float) -> bool:
+        return now >= self._context.plan.radio_end_s or not self.get_status().pending_count
+
+    def record_index(self, shard: int, index: int) -> None:
+        """Note that the shard's log has reached `index`, which includes its epoch."""
+        progress = self._shards[shard]
+        progress.known_index = max(progress.known_index, remove_epoch(index))
+
+    def handle_reply(self, now: float, source: int, reply: ArchiveReply) -> None:
+        """A late reply is archived too, but moves the position only if it continues from there."""
+        segment, plan = reply.segment, self._context.plan
+        progress = self._shards.get(segment.shard)
+        if progress is None or self._archive is None or source not in plan.replica_ids:
+            return
+        self._budget_bytes -= sum(e.command.payload_bytes for e in segment.entries if e.command)
+        try:
+            self._archive.add_segment(segment)
+        except sqlite3.Error as error:
+            self._record_failure(error)
+            return
+        self._failure, tree = None, self._archive.trees[segment.shard]
+        is_awaited = reply.request_id == progress.request_id
+        is_next = is_awaited or segment.previous == progress.end
+        if is_next and segment.entries and tree.has_position(segment.end):
+            progress.end = segment.end
+        if not is_awaited:
+            return
+        progress.request_id = None
+        progress.retries.record_reply(now)
+        has_more = bool(segment.entries) and segment.end.index < reply.last_index
+        progress.source_id = source if has_more else None
+        if reply.is_leader or reply.last_index > progress.known_index:
+            progress.known_index = reply.last_index
+        if reply.is_leader:
+            progress.miss_count = 0
+        if reply.last_index and all(member in plan.replica_ids for member in reply.members):
+            progress.members = reply.members
+
+    def poll(self, now: float, has_spare_air_time: bool) -> None:
+        if self._archive is None or now - self._verified_at >= _VERIFY_INTERVAL_S:
+            self._verify_archive(now)
+        plan = self._context.plan
+        priority_shards = {shard for shard in self._shards if self._has_priority(now, shard)}
+        fraction = _PRIORITY_RATE_FRACTION if priority_shards else _SPARE_RATE_FRACTION
+        bytes_per_s = fraction * plan.radio.bytes_per_s
+        self._budget_bytes += bytes_per_s * (now - self._polled_at)
+        self._budget_bytes = min(self._budget_bytes, bytes_per_s * _MAX_BURST_S)
+        self._polled_at = now
+        shards = self._shards if has_spare_air_time else priority_shards
+        due_shards = [shard for shard in shards if self._is_due(now, shard)]
+        due_shards.sort(key=lambda n: (n not in priority_shards, self._shards[n].requested_at))
+        for shard in due_shards:
+            if self._budget_bytes <= 0 or self._count_requests(now) >= _MAX_REQUEST_COUNT:
+                break
+            self._send_request(now, shard, has_priority=shard in priority_shards)
+
+    def _is_final(self, shard: int) -> bool:
+        tree = self._archive.trees[shard] if self._archive else None
+        return tree is not None and tree.is_final(tree.end)
+
+    def _has_priority(self, now: float, shard: int) -> bool:
+        plan, progress = self._context.plan, self._shards[shard]
+        backlog_bytes = _TYPICAL_ENTRY_BYTES * (progress.known_index - progress.end.index)
+        return (
+            backlog_bytes > _PRIORITY_BACKLOG_FRACTION * compute_backlog_limit(plan, now)
+            or plan.radio_end_s - now < (plan.radio_time_s or 0) / 2
+        )
+
+    def _is_due(self, now: float, shard: int) -> bool:
+        plan, progress = self._context.plan, self._shards[shard]
+        last_radio_end_s = plan.get_radio_end_s(plan.replica_ids[-1])
+        if self._archive is None or self._is_final(shard) or now >= last_radio_end_s:
+            return False
+        if progress.request_id is not None:
+            return now >= progress.retries.due_at
+        is_behind = progress.known_index > progress.end.index
+        if progress.source_id is not None or (is_behind and not progress.miss_count):
+            return True
+        is_closed = now >= compute_closing_time(plan)
+        interval_s = _CLOSED_QUERY_INTERVAL_S if is_closed or is_behind else _QUERY_INTERVAL_S
+        return now - progress.requested_at >= interval_s
+
+    def _count_requests(self, now: float) -> int:
+        return sum(
+            shard.retries.attempt_count == 1 and now < shard.retries.due_at
+            for shard in self._shards.values()
+        )
+
+    def _send_request(self, now: float, shard: int, *, has_priority: bool) -> None:
+        assert self._archive is not None
+        context, progress = self._context, self._shards[shard]
+        if progress.request_id is None:
+            progress.request_id = context.platform.random.getrandbits(12)
+        committed_end = self._archive.trees[shard].find_committed_end(progress.end)
+        request = ArchiveRequest(
+            shard, progress.request_id, progress.end, committed_end, has_priority
+        )
+        target = self._choose_target(shard)
+        context.send_message(now, target, request, TrafficClass.CONTROL, key=("archive", shard))
+        progress.retries.record_attempt(now, target)
+        progress.requested_at, progress.source_id = now, None
+        progress.miss_count += 1
+        self._budget_bytes -= 2 * _PACKET_BYTES
+
+    def _choose_target(self, shard: int) -> int:
+        """Without a leader, any replica may hold the only copy of an acknowledged delta."""
+        progress, route = self._shards[shard], self._directory.get_route(shard)
+        round_count, step = divmod(progress.miss_count, 3)
+        if progress.source_id is not None or step == 0:
+            return progress.source_id or route.target
+        replica_ids = progress.members or route.members
+        if step == 2:
+            replica_ids = tuple(self._directory.list_search_order(shard))
+        get_cost = self._context.mesh.estimate_cost
+        replica_ids = tuple(n for n in replica_ids if get_cost(n) < math.inf) or replica_ids
+        return replica_ids[round_count % len(replica_ids)]
+
+    def _verify_archive(self, now: float) -> None:
+        self._verified_at, context = now, self._context
+        try:
+            if self._archive is None:
+                self._archive = Archive(context.platform.disk.archive_file, context.plan.mission_id)
+                for shard, progress in self._shards.items():
+                    progress.end = self._archive.trees[shard].end
+            else:
+                self._archive.repair_file()
+            self._failure = None
+        except sqlite3.Error as error:
+            self._record_failure(error)
+
+    def _record_failure(self, error: sqlite3.Error) -> None:
+        if self._failure is None:
+            _logger.warning("The tablet cannot write its archive, and will retry: %s.", error)
+        self._failure = str(error)

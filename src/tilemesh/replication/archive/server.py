@@ -1,0 +1,103 @@
+"""A replica's side of the archive, for one shard: it serves the log, and limits its growth."""
+
+import math
+from typing import Final
+
+from msgspec.structs import replace
+
+from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.messages import Submit
+from tilemesh.replication.archive.deadline import (
+    COPY_COUNT,
+    compute_backlog_limit,
+    compute_closing_time,
+)
+from tilemesh.replication.archive.messages import (
+    LOG_START,
+    MAX_SEGMENT_ENTRY_COUNT,
+    ArchiveReply,
+    ArchiveRequest,
+    LogPosition,
+    Segment,
+)
+from tilemesh.replication.context import ReplicaContext
+from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.raft.group import Group
+from tilemesh.replication.raft.messages import Entry
+from tilemesh.replication.storage.shard_log import ShardLog
+
+_SEGMENT_BYTES: Final = 1500
+"""A segment takes no further entry once it has this size."""
+_TABLET_BYTES: Final = 100
+
+
+class ArchiveServer:
+    def __init__(self, context: ReplicaContext, log: ShardLog, group: Group) -> None:
+        self._context, self._log, self._group = context, log, group
+        self._archived_indices: dict[int, int] = {}
+        """By tablet, as of its last request. It falls if the tablet has lost its disk."""
+
+    @property
+    def nbytes(self) -> int:
+        return _TABLET_BYTES * len(self._archived_indices)
+
+    def is_closed(self, now: float) -> bool:
+        """Return whether the radios are about to stop, so that the log takes no more commands."""
+        return now >= compute_closing_time(self._context.plan)
+
+    def accepts_deltas(self, now: float) -> bool:
+        """Return whether a further delta can be archived in time."""
+        backlog_bytes = self._log.estimate_bytes_after(self._find_archived_index())
+        return backlog_bytes < compute_backlog_limit(self._context.plan, now)
+
+    def handle_request(self, now: float, tablet_id: int, request: ArchiveRequest) -> None:
+        """A replica without a leader also sends uncommitted entries: some may be acknowledged."""
+        log, group, previous = self._log, self._group, self._find_common_position(request)
+        if previous is not None:
+            self._archived_indices[tablet_id] = previous.index
+        is_connected = group.is_connected(now)
+        last_index = log.commit_index if is_connected else log.last_index
+        segment = Segment(log.group, LOG_START, (), 0)
+        if previous is not None:
+            entries = self._read_entries(previous.index + 1, last_index)
+            segment = Segment(log.group, previous, entries, log.commit_index)
+        leader = group.leader if is_connected else None
+        members = log.configuration.members
+        reply = ArchiveReply(request.request_id, segment, last_index, members, leader is not None)
+        if leader and self.is_closed(now) and segment.end.index == log.last_index:
+            # Any later leader is elected after this confirmation, and thus after the closing time.
+            final_reply = replace(reply, segment=replace(segment, is_final=True))
+            leader.confirm_index(
+                log.last_index, lambda _: self._send_reply(tablet_id, request, final_reply)
+            )
+            reply = replace(reply, is_leader=False)  # Until then, the tablet asks others too.
+        self._send_reply(tablet_id, request, reply)
+
+    def _find_archived_index(self) -> int:
+        """Prefer the tablets in contact. If none is, the backlog grows until the writes stop."""
+        indices, get_cost = self._archived_indices, self._context.mesh.estimate_cost
+        connected = sorted((i for n, i in indices.items() if get_cost(n) < math.inf), reverse=True)
+        return min(connected[:COPY_COUNT], default=max(indices.values(), default=0))
+
+    def _find_common_position(self, request: ArchiveRequest) -> LogPosition | None:
+        """Return None if the tablet is ahead. After a recovery, it gets the whole log again."""
+        log = self._log
+        for position in request.end, request.committed_end:
+            if position.index <= log.last_index and log.get_term(position.index) == position.term:
+                return position
+        is_superseded = get_term_epoch(request.committed_end.term) < get_term_epoch(log.end[0])
+        return LOG_START if is_superseded else None
+
+    def _read_entries(self, first_index: int, last_index: int) -> tuple[Entry[Submit], ...]:
+        entries, size_bytes = [], 0
+        for _, entry in self._log.read_entries(first_index, last_index):
+            entries.append(entry)
+            size_bytes += self._log.estimate_entry_bytes(entry)
+            if size_bytes >= _SEGMENT_BYTES or len(entries) == MAX_SEGMENT_ENTRY_COUNT:
+                break
+        return tuple(entries)
+
+    def _send_reply(self, tablet_id: int, request: ArchiveRequest, reply: ArchiveReply) -> None:
+        traffic_class = TrafficClass.CATCH_UP if request.has_priority else TrafficClass.BACKLOG
+        key = "archive", self._log.group
+        self._context.send_message(tablet_id, reply, traffic_class, key=key, priority=0)

@@ -1,0 +1,20 @@
+"""The end of `swarm.radio_time_s`, which takes a drone's disk unless it is at an entrance."""
+
+import math
+from typing import Final
+
+from tilemesh.protocol.hardware import FlightPhase
+from tilemesh.runtime.flight_log import read_legs
+from tilemesh.runtime.mission import Mission
+
+_MAX_ENTRANCE_DISTANCE_M: Final = 3.0
+
+
+def has_landed_at_entrance(mission: Mission, node_id: int, t: float) -> bool:
+    world = mission.world
+    legs = read_legs(world, mission.directory, node_id, mission.names[node_id])
+    motion = legs[-1] if legs else world.flight_plan.flights[node_id]
+    return (
+        motion.get_phase(t) is FlightPhase.LANDED
+        and math.dist(motion.get_position(t), mission.plan.entrance) <= _MAX_ENTRANCE_DISTANCE_M
+    )

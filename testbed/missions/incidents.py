@@ -1,0 +1,33 @@
+"""Flies variants of a small incident."""
+
+from pathlib import Path
+
+import msgspec
+
+from tilemesh.runtime.options import DEFAULT_OPTIONS
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.scenario.loader import load_scenario, parse_scenario
+from tilemesh.world.world import build_world
+
+
+def load_incident(*overrides, **keys):
+    """`keys` replace top-level keys, such as `faults`."""
+    scenario = load_scenario(Path(__file__).with_name("incident.toml"), overrides)
+    return parse_scenario(msgspec.to_builtins(scenario) | keys)
+
+
+def simulate_incident(output_directory, *overrides, options=DEFAULT_OPTIONS, **keys):
+    run = simulate(build_world(load_incident(*overrides, **keys)), output_directory, options)
+    assert run.valid, run.invalid_reasons
+    assert not run.violations
+    return RunDirectory(output_directory)
+
+
+def read_last_status(directory, name):
+    return directory.read_final_telemetry(name)[-1].status
+
+
+def list_acknowledgement_times(directory):
+    records = (r for name in directory.list_clients() for r in directory.read_history(name))
+    return sorted(record["t"] for record in records if record["event"] == "ack")

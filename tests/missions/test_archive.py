@@ -1,0 +1,114 @@
+"""Nothing acknowledged is lost when the radio time of a whole swarm ends."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+
+from testbed.missions.incidents import (
+    list_acknowledgement_times,
+    load_incident,
+    read_last_status,
+    simulate_incident,
+)
+from tilemesh.api import evaluate_mission, run_mission
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.versions import get_epoch
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.run_directory import RunDirectory
+
+CLOSING_S = 75
+
+
+def check_nothing_is_lost(directory, min_acknowledged_count=100):
+    audit = audit_run(directory.path)
+    assert audit.violations == []
+    assert (audit.acknowledged_lost, audit.archive_count) == (0, 1)
+    assert audit.acknowledged_count >= min_acknowledged_count
+    return audit
+
+
+@pytest.fixture(scope="module")
+def flat_run(tmp_path_factory):
+    return simulate_incident(tmp_path_factory.mktemp("archive") / "run")
+
+
+def test_the_archive_alone_passes_the_audit(flat_run):
+    report = evaluate_mission(flat_run.path).report
+    assert (report.violations, report.acknowledged_lost, report.shutdown_count) == ((), 0, 8)
+    assert 0.8 < report.final_recall < 0.97  # It counts what the scouts saw after the closing time.
+    assert read_last_status(flat_run, "tablet")["archive"]["is_complete"]
+    assert CLOSING_S - 5 < list_acknowledgement_times(flat_run)[-1] < CLOSING_S + 10
+
+
+def test_only_the_disks_at_the_entrance_remain(flat_run):
+    shutdowns = flat_run.read_run().shutdowns
+    assert [item.t for item in shutdowns] == [100 + 0.25 * index for index in range(8)]
+    assert not all(item.is_at_entrance for item in shutdowns)
+    for item in shutdowns:
+        assert flat_run.get_node_directory(item.node).exists() == item.is_at_entrance
+        assert flat_run.read_final_telemetry(item.node)[-1].t <= item.t
+
+
+def test_replay_reads_the_archive(flat_run):
+    result = replay_run(flat_run.path)
+    assert result.mismatches == []
+    archived = {row.delta for row in result.applied if row.replica == "tablet"}
+    assert len(archived) >= len(list_acknowledgement_times(flat_run))
+
+
+def test_the_audit_counts_what_a_truncated_archive_lacks(flat_run, tmp_path):
+    directory = RunDirectory(shutil.copytree(flat_run.path, tmp_path / "run"))
+    path = directory.get_node_directory("tablet") / "node.archive"
+    path.write_bytes(path.read_bytes()[: path.stat().st_size // 2])
+    audit = audit_run(directory.path)
+    assert audit.acknowledged_lost > 10
+    assert sum("is on no replica" in text for text in audit.violations) == audit.acknowledged_lost
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        [{"at_s": 73, "kind": "destroy", "target": "hottest_leader"}],
+        [{"at_s": 70, "kind": "crash", "target": "leaders", "count": 3, "duration_s": 60}],
+        [{"at_s": 60, "kind": "wipe", "target": "tablet", "duration_s": 2}],
+        [{"at_s": 65, "kind": "rollback", "target": "tablet", "duration_s": 10, "rollback_s": 15}],
+    ],
+    ids=["leader destroyed", "no quorum", "tablet wiped", "tablet rolled back"],
+)
+def test_a_fault_near_the_end_loses_nothing(tmp_path, faults):
+    check_nothing_is_lost(simulate_incident(tmp_path, faults=faults))
+
+
+def test_writes_stop_while_the_tablet_is_too_far_behind(tmp_path):
+    """At 40 kbit/s, the logs of the outage alone would outlast the radio time."""
+    outage = {"at_s": 5, "kind": "out_of_range", "target": "tablet", "duration_s": 68}
+    directory = simulate_incident(tmp_path, "radio.bitrate_kbit_s=40", faults=[outage])
+    check_nothing_is_lost(directory, min_acknowledged_count=20)
+    assert list_acknowledgement_times(directory)[-1] < CLOSING_S - 10
+
+
+def test_the_archive_follows_a_recovery(tmp_path):
+    tablets = []
+
+    def approve_recoveries(t, telemetry):
+        with closing(RunDirectory(tmp_path).open_database("tablet")) as database:
+            stalls = TabletStore(database).read_status().stalls
+        tablets[-1].approve_recoveries([stall.recovery_id for stall in stalls])
+
+    options = RunOptions(monitor=approve_recoveries, tablet_hook=lambda n, *_: tablets.append(n))
+    faults = [{"at_s": 50, "kind": "destroy", "target": "replicas", "count": 3}]
+    overrides = "swarm.radio_time_s=190", "duration_s=195", "swarm.hotspot_drones=0"
+    directory = simulate_incident(tmp_path, *overrides, options=options, faults=faults)
+    assert read_last_status(directory, "tablet")["archive"]["is_complete"]
+    assert any(get_epoch(row.version) for row in replay_run(tmp_path).applied)
+    assert audit_run(tmp_path).acknowledged_lost == 0
+
+
+def test_real_processes_lose_nothing(tmp_path):
+    faults = [{"at_s": 55, "kind": "crash", "target": "tablet", "duration_s": 5}]
+    report = run_mission(load_incident(faults=faults), tmp_path, mode="run", speed=5).report
+    assert (report.violations, report.acknowledged_lost, report.shutdown_count) == ((), 0, 8)
+    assert report.deltas.acknowledged > 100
