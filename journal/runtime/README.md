@@ -12,6 +12,7 @@ Drivers, hosts, clocks and commands.
 | [first-start](decisions/first-start.md) | Compile kernels on all cores, and build the ground truth during the flight |
 | [launch-ids](decisions/launch-ids.md) | Launch ids, and mission time from beacons |
 | [incident](decisions/incident.md) | Tablets hold the site's history, and each sortie has its own range of epochs |
+| [thousand-processes](decisions/thousand-processes.md) | `field-1000` as 1,001 processes, on one host and on eight |
 
 ## Bugs
 
