@@ -30,11 +30,18 @@ from tilemesh.model.surface.extraction import Surface
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.mission import get_tablet_name
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import choose_worker_count, simulate
-from tilemesh.runtime.tablet_views import check_model, group_views_by_tile, read_tablet_views
+from tilemesh.runtime.tablet_views import (
+    TABLET_NAME,
+    check_model,
+    group_views_by_tile,
+    read_tablet_views,
+    select_tablet,
+)
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario, parse_scenario
 from tilemesh.scenario.schema import Scenario
@@ -74,8 +81,10 @@ class Tile:
 class Mission:
     """A finished run directory."""
 
-    def __init__(self, directory: str | Path) -> None:
+    def __init__(self, directory: str | Path, tablet: int | None = None) -> None:
+        """`tablet` is the number of the one to read; by default the lowest surviving one."""
         self._files = RunDirectory(directory)
+        self._tablet_name = select_tablet(self._files, tablet)
         self._plan = self._files.read_plan()
         self._model = SceneModel(self._plan.merge_rule)
         self.directory: Path = self._files.path
@@ -142,7 +151,7 @@ class Mission:
     @cached_property
     def _views(self) -> dict[int, list[StoredView]]:
         check_model(self._files, self._model)
-        return group_views_by_tile(read_tablet_views(self._files).views)
+        return group_views_by_tile(read_tablet_views(self._files, name=self._tablet_name).views)
 
 
 def run_mission(
@@ -178,7 +187,11 @@ def run_mission(
     check_extensions(scenario)
     directory = RunDirectory(output_directory)
     directory.check_unused()
-    endpoint = create_endpoint(viewer_host, viewer_port) if viewer else None
+    endpoints = {
+        get_tablet_name(number): create_endpoint(viewer_host, viewer_port, tablet=number)
+        for number in range(len(scenario.all_tablets) if viewer else 0)
+    }
+    urls = {name: endpoint.url for name, endpoint in endpoints.items()}
     with compile_in_background():
         world = build_world(scenario)
         check_memory(world)
@@ -188,10 +201,11 @@ def run_mission(
             scoring=scoring,
             stop_when_usable=stop_when_usable,
             is_synchronous=stop_when_usable and mode == "simulate",
-            viewer_url=endpoint.url if endpoint else None,
+            viewer_url=urls.pop(TABLET_NAME, None),
+            further_viewer_urls=urls,
             on_progress=on_progress,
         )
-        hook = create_viewer_hook(endpoint, is_simulated=mode == "simulate") if endpoint else None
+        hook = create_viewer_hook(endpoints, is_simulated=mode == "simulate") if viewer else None
         workers = workers or choose_worker_count(count_usable_cores(), scenario.swarm.drones)
         options = RunOptions(speed=speed, worker_count=workers, monitor=monitor, tablet_hook=hook)
         run = (launch if mode == "run" else simulate)(world, directory.path, options)

@@ -6,6 +6,7 @@ from typing import get_args
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.radio import (
     EVERY_NODE,
     RadioCommand,
@@ -126,15 +127,22 @@ def run_node(
     """
     run_directory = RunDirectory(directory)
     plan = run_directory.read_plan()
-    names = [plan.get_node_name(node_id) for node_id in range(plan.drone_count + 1)]
+    names = plan.list_names(plan.node_ids)
     if name not in names:
-        raise ScenarioError(f"name is {name!r}; expected tablet, or {names[1]} to {names[-1]}")
+        raise ScenarioError(
+            f"name is {name!r}; expected {', '.join(plan.list_names(plan.tablet_ids))}, or "
+            f"{names[1]} to {names[plan.drone_count]}"
+        )
     if launch not in (None, *get_args(LaunchCommand)):
         raise ScenarioError(f'launch is {launch!r}; expected "new", "resume" or None')
     node_id = names.index(name)
     is_tablet = node_id in plan.tablet_ids
     if (viewer or launch) and not is_tablet:
         raise ScenarioError(f"name is {name!r}; only the tablet can have a viewer or a launch")
+    if is_tablet and node_id != TABLET_ID:  # Two tablets that start at once would each launch.
+        if launch == "new":
+            raise ScenarioError(f'name is {name!r}; only tablet 0 can start a "new" launch')
+        launch = "resume"
     files = LaunchFiles(run_directory, plan, node_id)
     if files.record is None or files.record.replaced_launch_id is None:
         claim_node_files(run_directory, files.get_plan(), (node_id,))

@@ -175,3 +175,18 @@ def test_field_hardware_is_field_with_five_other_keys():
     sensor = "sensor.pose_drift_m=0.02", "sensor.yaw_drift_deg_min=1", "sensor.far_reading=none"
     expected = load_scenario("field", ["name=field-hardware", *radio, *sensor])
     assert load_scenario("field-hardware") == expected
+
+
+@pytest.mark.parametrize(
+    ("overrides", "message"),
+    [
+        (["tablets=[{entrance=1}]"], r"tablets\[0\].entrance = 1: the entrances are 0 to 0"),
+        (["tablets=[{start_s=180}]"], r"tablets\[0\].start_s = 180 must be before duration_s"),
+        (['faults=[{target="tablet", tablet=1}]'], "the tablets are 0 to 0"),
+        (['faults=[{target="scouts", tablet=0}]'], 'applies only to target = "tablet"'),
+        (["building.extra_entrances=[[1, 1, 1]]"], "does not apply"),
+    ],
+)
+def test_contradictory_incident_keys_are_named(overrides, message):
+    with pytest.raises(ScenarioError, match=message):
+        load_scenario("demo", overrides)

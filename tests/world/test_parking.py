@@ -109,3 +109,22 @@ def test_rectangles_reproduce_the_raster():
     for rectangle, label in decompose_raster(labels):
         actual[rectangle.cells] += label
     assert np.array_equal(actual, labels)
+
+
+def test_entrances_that_do_not_fit_are_refused():
+    with pytest.raises(ScenarioError, match="entrances = 4: only 3 fit in 21 x 16 m"):
+        plan_layout(BuildingSection(floor_height_m=1.5, width_m=21, depth_m=16, entrances=4))
+
+
+@pytest.mark.parametrize(("width_m", "depth_m"), [(24, 24), (25.3, 36.1)])
+def test_further_entrances_are_open_and_on_different_sides(width_m, depth_m):
+    section = BuildingSection(floors=2, width_m=width_m, depth_m=depth_m, entrances=4, collapse=0.6)
+    building = generate_parking(section, seed=3)
+    points, labels = np.array(building.entrances), label_flyable_space(building)
+    assert len(set(labels[tuple((points / VOXEL_M).astype(int).T)]) - {0}) == 1
+    wall_distances_m = np.hstack([points[:, :2], building.bounds[1][:2] - points[:, :2]])
+    sides = wall_distances_m.argmin(axis=1)
+    assert sorted(sides) == [0, 1, 2, 3]
+    directions = np.array([[-1.0, 0, 0], [0, -1, 0], [1, 0, 0], [0, 1, 0]])[sides]
+    _, faces = RayCaster(building).cast(points, directions, 10.0)
+    assert (faces < 0).all()

@@ -17,7 +17,7 @@ from tilemesh.cli.arguments import (
     ViewerHost,
     ViewerPort,
 )
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.mission import get_tablet_name
 from tilemesh.scenario.loader import load_scenario
 
 
@@ -97,10 +97,17 @@ def run_planned_nodes(
 
     config, directory = read_config(config_path)
     tablet_hook: TabletHook = start_marker_exchange
-    if viewer and TABLET_ID in config.node_ids:
-        endpoint = create_endpoint(viewer_host, viewer_port, directory.path)
-        tablet_hook = create_viewer_hook(endpoint)
-        typer.echo(f"Tablet: {endpoint.url}")
+    if viewer:
+        endpoints = {
+            get_tablet_name(number): create_endpoint(
+                viewer_host, viewer_port, directory.path, number
+            )
+            for number, tablet_id in enumerate(directory.read_plan().tablet_ids)
+            if tablet_id in config.node_ids
+        }
+        tablet_hook = create_viewer_hook(endpoints)
+        for name, endpoint in endpoints.items():
+            typer.echo(f"{name.capitalize()}: {endpoint.url}")
     with report_compilation():
         with compile_in_background():
             scenario = restore_mesh_keys(directory.read_scenario(), config.building_digest)

@@ -71,8 +71,9 @@ class MissionDisplay:
 
     def show_progress(self, progress: Progress) -> None:
         console = self._live.console
-        if progress.viewer_url and not self.has_started and not console.is_terminal:
-            console.print(f"Tablet: {progress.viewer_url}", soft_wrap=True)
+        if not self.has_started and not console.is_terminal:
+            for name, url in _list_pages(progress):
+                console.print(f"{name}: {url}", soft_wrap=True)
         self.has_started = True
         if console.is_terminal:
             self._live.update(render_progress(self._scenario, progress), refresh=True)
@@ -94,6 +95,11 @@ def format_progress_line(progress: Progress) -> str:
     )
 
 
+def _list_pages(progress: Progress) -> list[tuple[str, str]]:
+    urls = {"tablet": progress.viewer_url, **progress.further_viewer_urls}
+    return [(name.capitalize(), url) for name, url in urls.items() if url]
+
+
 def render_progress(scenario: Scenario, progress: Progress) -> Group:
     phase = "flying" if progress.t < scenario.duration_s else "draining"
     rows = {
@@ -103,8 +109,8 @@ def render_progress(scenario: Scenario, progress: Progress) -> Group:
         "Deltas": _format_deltas(progress),
         "Radio": _format_radio(progress),
     }
-    if progress.viewer_url:
-        rows["Tablet"] = progress.viewer_url
+    for name, url in _list_pages(progress):
+        rows[name] = url
     status = Table.grid(padding=(0, 2))
     status.add_column(style="bold")
     status.add_column(overflow="fold")

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import typer
 
 from tilemesh.cli.arguments import RunPath
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.scenario.errors import ScenarioError
 
@@ -108,7 +108,7 @@ def recover_shards(
     if failed_shards:
         typer.echo(f"Shards NOT recovered: {', '.join(map(str, sorted(failed_shards)))}.")
         raise typer.Exit(1)
-    if not disk_names.keys() - {TABLET_ID} and unread_reasons.keys() - {TABLET_ID}:
+    if not disk_names.keys() & plan.replica_ids and unread_reasons.keys() & plan.replica_ids:
         raise ScenarioError(f"no replica's disk in {path} can be read, so no shard was checked")
 
 
@@ -118,7 +118,7 @@ def _classify_disks(
     """Return, by node id, the names of the readable disks, and why others cannot be read."""
     from tilemesh.evaluation.audit.replica_logs import list_replica_disks
 
-    node_ids = {plan.get_node_name(n): n for n in range(TABLET_ID, plan.replica_count + 1)}
+    node_ids = {plan.get_node_name(n): n for n in (*plan.tablet_ids, *plan.replica_ids)}
     if unknown_names := sorted(set(lost_names) - node_ids.keys()):
         raise ScenarioError(f"--lost {unknown_names[0]} names no replica of this mission")
     list_replica_disks(directory, plan)  # It refuses a later format.

@@ -13,6 +13,10 @@ from tilemesh.scenario.errors import ScenarioError
 _MissionTime = Annotated[
     float | None, typer.Option(help="Mission time in seconds; by default the end.")
 ]
+_Tablet = Annotated[
+    int | None,
+    typer.Option(metavar="N", help="The tablet's number; by default the lowest surviving one."),
+]
 
 
 def export_run(
@@ -31,13 +35,14 @@ def export_run(
         float | None,
         typer.Option(help="Divide triangles to this edge length, so vertex colours hold detail."),
     ] = None,
+    tablet: _Tablet = None,
 ) -> None:
     """Write the map that the tablet held, in metres."""
     from tilemesh.cli.compilation import report_compilation
     from tilemesh.viewer.exports import export_map
 
     with _report_bad_input(), report_compilation():
-        for path in export_map(run_directory, output_path, at_s, floor, spacing_m):
+        for path in export_map(run_directory, output_path, at_s, floor, spacing_m, tablet):
             typer.echo(path)
 
 
@@ -56,6 +61,7 @@ def render_picture(
     width: Annotated[int, typer.Option(help="In pixels.")] = 960,
     height: Annotated[int, typer.Option(help="In pixels.")] = 720,
     at_s: _MissionTime = None,
+    tablet: _Tablet = None,
 ) -> None:
     """Write a picture of the tablet's map from any position."""
     from tilemesh.cli.compilation import report_compilation
@@ -64,11 +70,16 @@ def render_picture(
 
     with _report_bad_input(), report_compilation():
         camera = aim_camera(position, look_at, fov_deg, width, height)
-        export_picture(run_directory, output_path, camera, at_s)
+        export_picture(run_directory, output_path, camera, at_s, tablet)
     typer.echo(output_path)
 
 
-def view_run(run_directory: RunPath, host: ViewerHost = "127.0.0.1", port: ViewerPort = 0) -> None:
+def view_run(
+    run_directory: RunPath,
+    host: ViewerHost = "127.0.0.1",
+    port: ViewerPort = 0,
+    tablet: _Tablet = None,
+) -> None:
     """Serve a finished run's map to a browser, with a time slider."""
     from tilemesh.cli.compilation import report_compilation
     from tilemesh.viewer.app import serve_run
@@ -76,7 +87,8 @@ def view_run(run_directory: RunPath, host: ViewerHost = "127.0.0.1", port: Viewe
 
     with _report_bad_input(), report_compilation(), suppress(KeyboardInterrupt):
         endpoint = create_endpoint(host, port)
-        serve_run(run_directory, endpoint, lambda: typer.echo(f"Open {endpoint.url} (Ctrl-C ends)"))
+        message = f"Open {endpoint.url} (Ctrl-C ends)"
+        serve_run(run_directory, endpoint, lambda: typer.echo(message), tablet)
 
 
 @contextmanager

@@ -2,7 +2,7 @@
 
 from collections import deque
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Final
 
 from tilemesh.evaluation.scoring.scores import ScoreSample, find_usable_time
@@ -29,6 +29,9 @@ class Progress:
     radio_use: Mapping[str, float]
     """By node name, the share of its radio's budget that it used in the last seconds."""
     viewer_url: str | None
+    """Of tablet 0."""
+    further_viewer_urls: Mapping[str, str] = field(default_factory=dict)
+    """By tablet name."""
     has_ended: bool = False
     """True in the last call: the nodes have stopped, and scoring and the audit begin."""
 
@@ -44,6 +47,7 @@ class ProgressMonitor:
     """Wait for the scorer when the run may stop, so that a simulation's end is repeatable."""
     viewer_url: str | None
     on_progress: Callable[[Progress], None] | None
+    further_viewer_urls: Mapping[str, str] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         self._recent: dict[tuple[str, int], deque[Telemetry]] = {}
@@ -64,6 +68,7 @@ class ProgressMonitor:
                 refused_count=sum(counts.get("refused", 0) for counts in deltas),
                 radio_use=radio_use,
                 viewer_url=self.viewer_url,
+                further_viewer_urls=self.further_viewer_urls,
             )
             self.on_progress(self._progress)
         if not self.stop_when_usable or usable_s is None:
@@ -72,7 +77,11 @@ class ProgressMonitor:
 
     def announce_end(self, end_s: float) -> None:
         if self.on_progress and self._progress:
-            self.on_progress(replace(self._progress, t=end_s, viewer_url=None, has_ended=True))
+            self.on_progress(
+                replace(
+                    self._progress, t=end_s, viewer_url=None, further_viewer_urls={}, has_ended=True
+                )
+            )
 
     def _may_stop(self, t: float) -> bool:
         """Return whether the samples that are still missing could end the run at `t`."""

@@ -19,9 +19,15 @@ from tilemesh.evaluation.reports.bottleneck import find_bottleneck
 from tilemesh.evaluation.reports.html_report import write_html_report
 from tilemesh.evaluation.reports.latencies import list_stage_times
 from tilemesh.evaluation.reports.node_series import read_node_series
-from tilemesh.evaluation.reports.report import REPORT_FORMAT_VERSION, Report, build_report
+from tilemesh.evaluation.reports.report import (
+    REPORT_FORMAT_VERSION,
+    Report,
+    TabletScores,
+    build_report,
+)
 from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
+from tilemesh.evaluation.scoring.scores import FinalScores
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.evaluation.trajectories import write_trajectories
@@ -31,7 +37,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.json_files import read_versioned_json, replace_file, write_json
 from tilemesh.runtime.records import SHUTDOWN_TARGET, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, read_tablet_views
+from tilemesh.runtime.tablet_views import check_model, read_tablet_views, select_tablet
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.real_site import check_has_model
 
@@ -54,17 +60,22 @@ def evaluate_run(path: str | Path) -> Report:
 
 
 def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
-    """Score the views that `tablet` has not read yet, and write all result files."""
+    """Score the views that `tablet`, the first one, has not read yet, and write all result files.
+
+    The report's top-level scores are those of the lowest surviving tablet.
+    """
     scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
-    sensor_end_s = min(run.end_s, scenario.duration_s)
-    tablet.scorer.truth.visibility.trace_until(run.end_s)
-    try:
-        tablet.read_views()
-    except (sqlite3.DatabaseError, MalformedDataError) as error:
-        path = directory.get_database_path(TABLET_NAME)
-        raise ScenarioError(f"{path} is damaged and cannot be scored: {error}") from error
-    scorer = tablet.scorer
-    scores = scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
+    tablet.truth.visibility.trace_until(run.end_s)
+    main_name, tablet_scores = select_tablet(directory), []
+    for name, section in zip(plan.list_names(plan.tablet_ids), scenario.all_tablets, strict=True):
+        if name != tablet.name:
+            tablet = TabletScorer(tablet.truth, directory, name)
+        final_scores = _finish_scoring(tablet, directory)
+        usable_s = final_scores.time_to_usable_s
+        delay_s = None if usable_s is None else usable_s - section.start_s
+        tablet_scores.append(TabletScores(name, delay_s, final_scores.final_recall))
+        if name == main_name:
+            scorer, scores = tablet.scorer, final_scores
     history, nodes = read_history(directory), read_node_series(directory, plan)
     try:
         audit: AuditResult | IncompleteRunError = audit_history(directory, history)
@@ -72,11 +83,12 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
         if run.valid and not run.outages:
             raise
         audit = error  # The map of a mission that lost a host can still be scored.
-    delta_times_s = list_stage_times(history, read_tablet_views(directory).views)
+    delta_times_s = list_stage_times(history, read_tablet_views(directory, name=main_name).views)
     timeline = Timeline(plan, run.end_s, nodes, delta_times_s)
     report = build_report(
         scorer.truth, directory, plan, run, scores, scorer.samples, history, timeline, audit
     )
+    report = replace(report, tablets=tuple(tablet_scores))
     if report.roofline:
         withholding_times_s = [t for node in nodes for t in node.withholding_times_s]
         bottleneck = find_bottleneck(
@@ -89,6 +101,17 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     write_json(directory.path / REPORT_NAME, report)
     write_html_report(directory.path, report, scorer, timeline)
     return report
+
+
+def _finish_scoring(tablet: TabletScorer, directory: RunDirectory) -> FinalScores:
+    try:
+        tablet.read_views()
+    except (sqlite3.DatabaseError, MalformedDataError) as error:
+        path = directory.get_database_path(tablet.name)
+        raise ScenarioError(f"{path} is damaged and cannot be scored: {error}") from error
+    plan, run = directory.read_plan(), directory.read_run()
+    sensor_end_s = min(run.end_s, directory.read_scenario().duration_s)
+    return tablet.scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
 
 
 def read_report(directory: RunDirectory) -> Report:
@@ -126,7 +149,7 @@ def _read_reference_count(directory: RunDirectory) -> int | None:
 
 def list_outages(plan: MissionPlan, run: RunRecord) -> list[Outage]:
     """A shutdown counts as an endless pause, so that `final_recall` includes what its scout saw."""
-    node_ids = {plan.get_node_name(node_id): node_id for node_id in range(plan.drone_count + 1)}
+    node_ids = {plan.get_node_name(node_id): node_id for node_id in plan.node_ids}
     return [
         Outage(
             node_ids[name],

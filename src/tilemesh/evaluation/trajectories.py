@@ -45,14 +45,15 @@ def write_trajectories(
         text = TRAJECTORY_HEADER + "".join(rows.values())
         replace_file(directory.get_trajectory_path(name), text.encode())
 
-    list(map_in_workers(write_trajectory, range(1, plan.drone_count + 1), chunk_size=32))
+    list(map_in_workers(write_trajectory, plan.drone_ids, chunk_size=32))
 
 
 def read_positions(
     world: World, plan: MissionPlan, directory: RunDirectory, times_s: Sequence[float]
 ) -> FloatArray:
     """Return the true positions, with shape (len(times_s), node_count, 3)."""
-    positions = np.full((len(times_s), plan.drone_count + 1, 3), plan.entrance, dtype=np.float64)
+    start_positions = np.array(list(map(plan.get_start_position, plan.node_ids)), np.float64)
+    positions = np.tile(start_positions, (len(times_s), 1, 1))
     for node_id, flight in world.flight_plan.flights.items():
         legs = read_legs(world, directory, node_id, plan.get_node_name(node_id))
         starts_s = [leg.start_s for leg in legs[1:]]

@@ -13,7 +13,7 @@ from typing import Final, NamedTuple, Protocol
 
 from tilemesh.exploration.trail import Trail
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
 _FLYING_DELAY_S: Final = (4.0, 18.0)
@@ -91,7 +91,7 @@ class Links(NamedTuple):
         return [
             neighbour.node_id
             for neighbour in self.neighbours
-            if neighbour.node_id != TABLET_ID
+            if neighbour.node_id not in plan.tablet_ids
             and neighbour.is_landed
             and neighbour.distance_m < _SUBSTITUTE_RANGE_SHARE * plan.radio.range_m
         ]
@@ -112,7 +112,7 @@ class ContactSearch:
         self._is_settled = self._is_at_tablet = False
         """Whether the drone, where it has landed, has had an uplink, and has heard the tablet."""
         self._flown_s = now
-        self._passed_ids = {TABLET_ID}
+        self._passed_ids = set(plan.tablet_ids)
         """The relays that it has heard in contact."""
 
     def update(
@@ -133,7 +133,8 @@ class ContactSearch:
         self._is_at_tablet = is_landed and (
             self._is_at_tablet
             or any(
-                neighbour.node_id == TABLET_ID and neighbour.heard_s > self._flown_s + _LANDING_S
+                neighbour.node_id in self._plan.tablet_ids
+                and neighbour.heard_s > self._flown_s + _LANDING_S
                 for neighbour in links.neighbours
             )
         )
@@ -175,7 +176,7 @@ class ContactSearch:
 
     def _remove_tablet(self, links: Links, flight_s: float) -> Links:
         """Keep an uplink only through a relay that is less than `flight_s` from the entrance."""
-        relays = [item for item in links.neighbours if item.node_id != TABLET_ID]
+        relays = [item for item in links.neighbours if item.node_id not in self._plan.tablet_ids]
         uplinks = (
             item
             for item in relays

@@ -154,7 +154,7 @@ class SectorTable:
         page_limit = _MAX_PAGE_COUNT if has_bottlenecks else _OPEN_PAGE_COUNT
         pages = _select_largest(gains, gains >= _MIN_VERSION_GAIN, page_limit)
         self._shared_versions[pages] = versions[pages]
-        is_claiming = self.claim_expiry_s[node_id] > now
+        is_claiming = node_id < len(self.claimed_sectors) and self.claim_expiry_s[node_id] > now
         nearest_pages, is_finished = self._list_nearest_pages(focus), self._find_finished_sectors()
         update = Update(
             self._encode_pages(pages),

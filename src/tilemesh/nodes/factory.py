@@ -15,7 +15,7 @@ def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float)
     role = plan.get_role(node_id)
     explores = plan.navigation.mode == "explore"
     if role == "tablet":
-        return (ExploringTablet if explores else Tablet)(plan, platform, now)
+        return (ExploringTablet if explores else Tablet)(plan, platform, now, node_id)
     if role == "replica":
         return (ExploringReplica if explores else Replica)(node_id, plan, platform, now)
     return (ExploringScout if explores else PlannedScout)(node_id, plan, platform, now)
@@ -24,7 +24,7 @@ def create_node(node_id: int, plan: MissionPlan, platform: Platform, now: float)
 def initialize_node_disk(node_id: int, plan: MissionPlan, disk: Disk) -> None:
     """Prepare the disk of a replica or of the tablet before launch."""
     if plan.get_role(node_id) == "tablet":
-        MapWriter(disk, create_map_layout(plan))
+        MapWriter(disk, create_map_layout(plan, node_id))
         initialize_witness(disk, node_id, plan)
     else:
         initialize_disk(disk, node_id, plan)

@@ -6,7 +6,7 @@ A node's role comes from the roster: `tablet_ids`, `replica_ids` and `scout_ids`
 import bisect
 import hashlib
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import Final, Literal
 
 import msgspec
@@ -23,6 +23,14 @@ Role = Literal["tablet", "replica", "scout"]
 OdometryKind = Literal["exact", "drifting", "unknown"]
 FarReading = Literal["free", "none"]
 """What a ray that ends beyond the sensor's range reads: inf, or 0 like a dropout."""
+
+
+def get_tablet_name(number: int) -> str:
+    return f"tablet-{number}" if number else "tablet"
+
+
+def is_tablet_name(name: str) -> bool:
+    return name.partition("-")[0] == "tablet"
 
 
 class RadioSpec(msgspec.Struct, frozen=True):
@@ -68,7 +76,7 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     floor_levels_m: tuple[float, ...]
     """The z coordinate of each floor's lower boundary plane, ascending."""
     entrance: Vector
-    """Where the tablet stands and the drones launch."""
+    """Where the drones launch."""
     drone_count: int
     replica_count: int
     search_maximum: Vector | None = None
@@ -100,6 +108,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Tells apart the flights with one `key`. A tablet on the hardware API draws it."""
     radio_time_s: float | None = None
     """This long after its launch, a drone stops. With a limit, the tablets archive the logs."""
+    tablet_positions: tuple[Vector, ...] = ()
+    """By tablet number. Empty for a single tablet at `entrance`."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""
@@ -122,7 +132,18 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def tablet_ids(self) -> Sequence[int]:
-        return (TABLET_ID,)
+        """By tablet number. The ids of further tablets follow those of the drones."""
+        if len(self.tablet_positions) < 2:
+            return (TABLET_ID,)
+        return TABLET_ID, *self.node_ids[self.drone_count + 1 :]
+
+    @property
+    def node_ids(self) -> range:
+        return range(self.drone_count + max(1, len(self.tablet_positions)))
+
+    @property
+    def drone_ids(self) -> range:
+        return range(1, self.drone_count + 1)
 
     @property
     def replica_ids(self) -> Sequence[int]:
@@ -153,7 +174,18 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         return self.radio_time_s or math.inf
 
     def get_node_name(self, node_id: int) -> str:
-        return "tablet" if node_id == TABLET_ID else f"{self.get_role(node_id)}-{node_id:03d}"
+        if node_id in self.tablet_ids:
+            return get_tablet_name(self.tablet_ids.index(node_id))
+        return f"{self.get_role(node_id)}-{node_id:03d}"
+
+    def list_names(self, node_ids: Iterable[int]) -> list[str]:
+        return list(map(self.get_node_name, node_ids))
+
+    def get_start_position(self, node_id: int) -> Vector:
+        """Return where a tablet stands, or where a drone launches."""
+        if self.tablet_positions and node_id in self.tablet_ids:
+            return self.tablet_positions[self.tablet_ids.index(node_id)]
+        return self.entrance
 
     def get_floor(self, z: float) -> int:
         return max(0, bisect.bisect_right(self.floor_levels_m, z) - 1)

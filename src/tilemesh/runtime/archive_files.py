@@ -1,6 +1,7 @@
 """Reads the tablets' archives of a run directory."""
 
 import sqlite3
+from collections.abc import Iterable
 from pathlib import Path
 
 from tilemesh.protocol.mission import MissionPlan
@@ -15,6 +16,17 @@ def list_archive_paths(directory: RunDirectory, plan: MissionPlan) -> dict[str, 
     names = map(plan.get_node_name, plan.tablet_ids)
     paths = {name: get_archive_path(directory.get_database_path(name)) for name in names}
     return {name: path for name, path in paths.items() if path.exists()}
+
+
+def collect_archives(sources: Iterable[RunDirectory], output: RunDirectory, name: str) -> None:
+    """Add to a collected tablet's archive what it had on the other hosts that ran it."""
+    plan, path = output.read_plan(), get_archive_path(output.get_database_path(name))
+    if path.parent.exists():
+        archive = read_archive(path, plan)
+        for source in sources:
+            other = read_archive(get_archive_path(source.get_database_path(name)), plan)
+            for segment in other.segments:
+                archive.add_segment(segment)
 
 
 def read_archive(path: Path, plan: MissionPlan) -> Archive:

@@ -1,13 +1,13 @@
-"""Follows the clients' histories, to tell whether the tablet has every acknowledged version."""
+"""Follows the clients' histories, to tell whether a tablet has every acknowledged version."""
 
 import math
+from collections.abc import Iterable
 from contextlib import suppress
-from itertools import starmap
 from typing import Final
 
 import msgspec
 
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.line_files import LineTail
 from tilemesh.runtime.run_directory import RunDirectory
 
@@ -26,25 +26,28 @@ _decode_event: Final = msgspec.json.Decoder(_Event).decode
 
 class DeliveryTracker:
     def __init__(self, directory: RunDirectory, plan: MissionPlan) -> None:
-        names = [plan.get_node_name(node_id) for node_id in range(plan.drone_count + 1)]
-        self._tablet_name = names[TABLET_ID]
+        names = plan.list_names(plan.node_ids)
         self._tails = [LineTail(directory.get_history_path(name)) for name in names]
         self._pending: list[_Event] = []
         self._acknowledged: dict[int, int] = {}
-        self._received: dict[int, int] = {}
-        self._until_s, self._is_complete = -math.inf, False
+        self._received: dict[str, dict[int, int]] = {
+            n: {} for n in plan.list_names(plan.tablet_ids)
+        }
+        """By tablet name and tile."""
+        self._until_s = -math.inf
 
-    def is_complete(self, now: float) -> bool:
-        """Count only events that are a second old, which every simulation worker has written."""
+    def is_complete(
+        self, now: float, tablet_name: str, versions: Iterable[tuple[int, int]] = ()
+    ) -> bool:
+        """Count only events that are a second old, which every simulation worker has written.
+
+        `versions` are further pairs of a tile and a version that the tablet must have.
+        """
         if (until_s := math.floor(now) - 1) > self._until_s:
             self._until_s = until_s
             self._read_events()
-            self._is_complete = all(starmap(self.has_received, self._acknowledged.items()))
-        return self._is_complete
-
-    def has_received(self, tile: int, version: int) -> bool:
-        """As of the last `is_complete`."""
-        return self._received.get(tile, 0) >= version
+        received, expected = self._received[tablet_name], (*self._acknowledged.items(), *versions)
+        return all(received.get(tile, 0) >= version for tile, version in expected)
 
     def _read_events(self) -> None:
         events, self._pending = self._pending, []
@@ -57,5 +60,6 @@ class DeliveryTracker:
                 self._pending.append(event)
             elif event.event == "ack":
                 self._acknowledged[tile] = max(version, self._acknowledged.get(tile, 0))
-            elif (event.node, event.event, event.status) == (self._tablet_name, "read", "ok"):
-                self._received[tile] = max(version, self._received.get(tile, 0))
+            elif event.node in self._received and (event.event, event.status) == ("read", "ok"):
+                received = self._received[event.node]
+                received[tile] = max(version, received.get(tile, 0))

@@ -9,12 +9,12 @@ from typing import Final
 import msgspec
 
 from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.mission import is_tablet_name
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.formats import LaterFormatError
 from tilemesh.runtime.records import Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import TABLET_NAME
 
 _MIN_INTERVAL_S: Final = 1.0
 _MAX_INTERVAL_S: Final = 4.0
@@ -26,7 +26,7 @@ _MAX_STATUS_LAG_S: Final = 3.0
 def describe_outdated_disk(directory: RunDirectory, name: str) -> str | None:
     """Return what the node's database lacks of its last boot. Damage is left to other checks."""
     boots = _list_last_boots(directory, name)
-    describe_lag = _describe_tablet_lag if name == TABLET_NAME else _describe_replica_lag
+    describe_lag = _describe_tablet_lag if is_tablet_name(name) else _describe_replica_lag
     try:
         with closing(directory.open_database(name)) as database:
             lags = [describe_lag(database, _select_last_interval(records)) for records in boots]

@@ -87,7 +87,7 @@ class NodeHost:
         self._deadline_s = now
         self.telemetry_s = now
 
-        carrier = self._drone or plan.entrance
+        carrier = self._drone or plan.get_start_position(node_id)
         self._platform = NodePlatform(
             name, seed, disk, carrier, self._operation_time_s, plan.mission_id
         )

@@ -22,20 +22,21 @@ class LostMap(NamedTuple):
     views: list[StoredView]
 
 
-def save_lost_map(directory: RunDirectory, lost_at: float) -> None:
+def save_lost_map(directory: RunDirectory, name: str, lost_at: float) -> None:
     """Call this before the disk is removed. A damaged database counts as an empty map."""
     views: list[StoredView] = []
     with suppress(sqlite3.DatabaseError):
-        views = read_tablet_views(directory).views
-    path = directory.path / _DIRECTORY_NAME / f"{TABLET_NAME}-{lost_at:010.3f}.msgpack"
+        views = read_tablet_views(directory, name=name).views
+    path = directory.path / _DIRECTORY_NAME / f"{name}-{lost_at:010.3f}.msgpack"
     path.parent.mkdir(exist_ok=True)
     if not path.exists():  # A second fault of the same instant finds an empty disk.
         replace_file(path, msgspec.msgpack.encode(LostMap(lost_at, views)))
 
 
-def list_lost_map_paths(directory: RunDirectory) -> list[Path]:
+def list_lost_map_paths(directory: RunDirectory, name: str = TABLET_NAME) -> list[Path]:
     """Return them in the order of their times."""
-    return sorted(directory.path.glob(f"{_DIRECTORY_NAME}/{TABLET_NAME}-*.msgpack"))
+    paths = directory.path.glob(f"{_DIRECTORY_NAME}/{name}-*.msgpack")
+    return sorted(path for path in paths if path.stem.rpartition("-")[0] == name)
 
 
 def read_lost_map(path: Path) -> LostMap:
@@ -47,6 +48,6 @@ def read_lost_map(path: Path) -> LostMap:
 
 def collect_lost_maps(sources: Sequence[RunDirectory], output: RunDirectory) -> None:
     for source in sources:
-        for path in list_lost_map_paths(source):
+        for path in source.path.glob(f"{_DIRECTORY_NAME}/*.msgpack"):
             (output.path / _DIRECTORY_NAME).mkdir(exist_ok=True)
             (output.path / _DIRECTORY_NAME / path.name).write_bytes(path.read_bytes())

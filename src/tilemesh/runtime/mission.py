@@ -30,7 +30,7 @@ class Mission:
         self.options = options
         self.directory = RunDirectory(output_directory)
         self.node_factory = options.node_factory or create_node
-        self.node_ids = range(plan.drone_count + 1)
+        self.node_ids = plan.node_ids
         self.names = [plan.get_node_name(node_id) for node_id in self.node_ids]
         self.positions = SwarmPositions(world)
         self.site = RadioSite(world)

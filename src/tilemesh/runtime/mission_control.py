@@ -1,10 +1,8 @@
 """Follows a running mission through telemetry: faults, the end of the drain, and validity."""
 
 from collections.abc import Collection, Iterable
-from itertools import starmap
 from typing import Any, Final, Literal
 
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.raft.messages import MEMBER_COUNT
 from tilemesh.runtime.delivery import DeliveryTracker
 from tilemesh.runtime.faults.events import list_fault_events
@@ -100,7 +98,7 @@ class MissionControl:
         }
 
     def _is_drained(self, now: float) -> bool:
-        """Return whether no fault is to begin, all nodes are done and the tablet has all."""
+        """Return whether no fault is to begin, all nodes are done and the tablets have all."""
         scenario = self._mission.scenario
         timeout_s = scenario.duration_s + scenario.drain_s
         if any(now < at_s <= timeout_s for at_s in self._fault_times_s):
@@ -127,9 +125,10 @@ class MissionControl:
             return False
         # Nodes that are out of contact all look idle. Only their histories show what is missing,
         # except for restored deltas, whose new versions no scout is told.
-        versions = (pair for s in node_statuses for pair in s.get("recovered_versions", ()))
-        return TABLET_ID in self.injector.lost_ids or (
-            self._delivery.is_complete(now) and all(starmap(self._delivery.has_received, versions))
+        versions = [pair for s in node_statuses for pair in s.get("recovered_versions", ())]
+        return all(
+            self._delivery.is_complete(now, self._mission.names[tablet_id], versions)
+            for tablet_id in set(self._mission.plan.tablet_ids) - self.injector.lost_ids
         )
 
 

@@ -12,7 +12,7 @@ from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet import store as tablet_store
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import (
     DATABASE_ERRORS,
@@ -94,20 +94,21 @@ def lock_node_files(
         yield
 
 
-def check_tablet_files(directory: RunDirectory, plan: MissionPlan) -> None:
+def check_tablet_files(directory: RunDirectory, plan: MissionPlan, name: str) -> None:
     """Refuse foreign markers, and warn of an outdated map, which may be the only one left."""
     check_marker_file(directory, plan)
     with suppress(ScenarioError):  # Damaged telemetry says nothing about the map.
-        if description := describe_outdated_disk(directory, plan.get_node_name(TABLET_ID)):
+        if description := describe_outdated_disk(directory, name):
             _logger.warning("This is not the tablet's last map. %s.", description)
 
 
 def check_marker_file(directory: RunDirectory, plan: MissionPlan) -> None:
-    """Raise `ScenarioError` if the tablet's directory has the markers of another mission."""
-    path = directory.get_node_directory(plan.get_node_name(TABLET_ID)) / ANNOTATIONS_NAME
+    """Raise `ScenarioError` if a tablet's directory has the markers of another mission."""
     remedy = "Move it elsewhere, or copy its host's directory again, to an unused path"
-    with suppress(sqlite3.Error):
-        _check_file(directory, plan, TABLET_ID, path, ANNOTATIONS_FORMAT, remedy)
+    for tablet_id in plan.tablet_ids:
+        path = directory.get_node_directory(plan.get_node_name(tablet_id)) / ANNOTATIONS_NAME
+        with suppress(sqlite3.Error):
+            _check_file(directory, plan, tablet_id, path, ANNOTATIONS_FORMAT, remedy)
 
 
 def open_node_disk(
@@ -116,7 +117,7 @@ def open_node_disk(
     """Return None for a scout, which has no disk."""
     if plan.get_role(node_id) == "scout":
         return None
-    flash_bytes = None if node_id == TABLET_ID else plan.flash_bytes
+    flash_bytes = None if node_id in plan.tablet_ids else plan.flash_bytes
     path = directory.get_database_path(plan.get_node_name(node_id))
     check_file = partial(_check_database, directory, plan, node_id)
     return SqliteDisk(path, flash_bytes, use_fsync, check_file)
@@ -151,7 +152,7 @@ def _check_history(directory: RunDirectory, plan: MissionPlan, name: str) -> Non
 
 def _check_database(directory: RunDirectory, plan: MissionPlan, node_id: int) -> None:
     path = directory.get_database_path(plan.get_node_name(node_id))
-    database_format = tablet_store.FORMAT if node_id == TABLET_ID else store.FORMAT
+    database_format = tablet_store.FORMAT if node_id in plan.tablet_ids else store.FORMAT
     _check_file(directory, plan, node_id, path, database_format)
 
 

@@ -39,7 +39,7 @@ class RunOptions:
     monitor: Monitor | None = None
     """Called in the calling process about every mission second."""
     tablet_hook: TabletHook | None = None
-    """Called in the tablet's process at each of its boots."""
+    """Called in each tablet's process at each of its boots."""
 
 
 DEFAULT_OPTIONS: Final = RunOptions()

@@ -124,7 +124,7 @@ class RadioPort:
             self.waiting_bytes += len(event.frame)
 
     def _check_peer(self, node_id: int) -> None:
-        if not 0 <= node_id <= self._plan.drone_count:
+        if node_id not in self._plan.node_ids:
             raise LimitError(f"addressed a frame to node {node_id}, which does not exist")
 
     def _check_channel(self, channel: int) -> None:

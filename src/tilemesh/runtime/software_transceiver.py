@@ -165,7 +165,7 @@ class SoftwareTransceiver:
             divmod(frame[-2], 64),
             frame[-1],
         )
-        if sender > self._plan.drone_count or channel >= self._plan.radio.channels:
+        if sender not in self._plan.node_ids or channel >= self._plan.radio.channels:
             return
         if kind < _ACK:
             is_accepted = kind == _HANDSHAKE or sender in self._accepted_ids

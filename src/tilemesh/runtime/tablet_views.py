@@ -20,13 +20,28 @@ class TabletViews(NamedTuple):
     """Every view that arrived before this time is committed."""
 
 
-def read_tablet_views(directory: RunDirectory, after_sequence: int = 0) -> TabletViews:
+def read_tablet_views(
+    directory: RunDirectory, after_sequence: int = 0, name: str = TABLET_NAME
+) -> TabletViews:
     """Raises `sqlite3.DatabaseError` for a damaged file."""
-    with _open_store(directory) as store:
+    with _open_store(directory, name) as store:
         if store is None:
             return TabletViews([], 0.0)
         status = store.read_status()
         return TabletViews(list(store.read_views(after_sequence)), status.t if status else 0.0)
+
+
+def select_tablet(directory: RunDirectory, number: int | None = None) -> str:
+    """Return the name of tablet `number`, or else of the lowest one that has its disk."""
+    plan = directory.read_plan()
+    names = plan.list_names(plan.tablet_ids)
+    if number is None:
+        return next(
+            (name for name in names if directory.get_database_path(name).exists()), names[0]
+        )
+    if not 0 <= number < len(names):
+        raise ScenarioError(f"tablet is {number}; {directory.path} has 0 to {len(names) - 1}")
+    return names[number]
 
 
 def group_views_by_tile(views: Iterable[StoredView]) -> dict[int, list[StoredView]]:
@@ -39,11 +54,13 @@ def group_views_by_tile(views: Iterable[StoredView]) -> dict[int, list[StoredVie
 
 def check_model(directory: RunDirectory, model: SceneModel) -> None:
     """Raise `ScenarioError` if the run used another model, whose data `model` would misread."""
-    with suppress(sqlite3.DatabaseError), _open_store(directory) as store:
-        if store:
-            check_model_hashes(directory, model, {store.read_layout().model_hash})
-    if (planned_hash := directory.read_plan().model_hash) is not None:
-        check_model_hashes(directory, model, {planned_hash})
+    plan = directory.read_plan()
+    for name in plan.list_names(plan.tablet_ids):
+        with suppress(sqlite3.DatabaseError), _open_store(directory, name) as store:
+            if store:
+                check_model_hashes(directory, model, {store.read_layout().model_hash})
+    if plan.model_hash is not None:
+        check_model_hashes(directory, model, {plan.model_hash})
 
 
 def check_model_hashes(directory: RunDirectory, model: SceneModel, hashes: set[int]) -> None:
@@ -56,15 +73,15 @@ def check_model_hashes(directory: RunDirectory, model: SceneModel, hashes: set[i
 
 
 @contextmanager
-def _open_store(directory: RunDirectory) -> Iterator[TabletStore | None]:
+def _open_store(directory: RunDirectory, name: str) -> Iterator[TabletStore | None]:
     """Yield None if a fault removed or emptied the tablet's disk."""
-    if not directory.get_database_path(TABLET_NAME).exists():
+    if not directory.get_database_path(name).exists():
         yield None
         return
-    with closing(directory.open_database(TABLET_NAME)) as database:
+    with closing(directory.open_database(name)) as database:
         is_empty = database.execute("PRAGMA user_version").fetchone() == (0,)
         try:
             store = None if is_empty else TabletStore(database)
         except (LaterFormatError, UnknownFormatError) as error:
-            raise ScenarioError(f"{directory.get_database_path(TABLET_NAME)}: {error}") from error
+            raise ScenarioError(f"{directory.get_database_path(name)}: {error}") from error
         yield store

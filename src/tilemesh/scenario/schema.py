@@ -16,6 +16,7 @@ MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
 MAX_DURATION_S: Final = 7 * 86_400
 MIN_REPLICA_COUNT: Final = 3
+MAX_TABLET_COUNT: Final = 8
 MESH_SUFFIXES: Final = (".dae", ".drc", ".glb", ".gltf", ".obj", ".ply", ".stl")
 BAG_SUFFIXES: Final = (".bag", ".db3", ".mcap")
 RECORDING_TILE_M: Final = 2
@@ -58,6 +59,7 @@ class BuildingSection(Section, frozen=True):
     floor_height_m: Annotated[float, Meta(ge=1.5, le=6)] = 3
     stairwells: Annotated[int, Meta(ge=1, le=16)] = 2
     collapse: Annotated[float, Meta(ge=0, le=0.8)] = 0.25
+    entrances: Annotated[int, Meta(ge=1, le=4)] = 1
     textures: bool = False
     """Per-pixel colour and targets. Off by default, so that a scenario without the key keeps its
     frames; set it to measure `time_to_detailed_s`. See journal/world/decisions/textures.md."""
@@ -71,6 +73,7 @@ class BuildingSection(Section, frozen=True):
 
     # kind = "mesh" or "site"; a site also takes `floor_levels_m`
     entrance: Point | None = None
+    extra_entrances: tuple[Point, ...] = ()
 
     # kind = "recording"
     intrinsics: CameraIntrinsics | None = None
@@ -85,6 +88,10 @@ class BuildingSection(Section, frozen=True):
     camera_info_topic: str | None = None
     pose_topic: str | None = None
     world_frame: str | None = None
+
+    @property
+    def entrance_count(self) -> int:
+        return self.entrances if self.kind == "parking" else 1 + len(self.extra_entrances)
 
     @property
     def paths(self) -> tuple[str, ...]:
@@ -235,12 +242,19 @@ class ReplicationSection(Section, frozen=True):
     journal/replication/decisions/tile-ownership.md."""
 
 
+class TabletSection(Section, frozen=True):
+    entrance: Annotated[int, Meta(ge=0)] = 0
+    start_s: Seconds = 0
+
+
 class Fault(Section, frozen=True):
     at_s: Seconds = 120
     kind: FaultKind = "crash"
     target: FaultTarget = "hottest_leader"
     count: Annotated[int, Meta(ge=1, le=MAX_DRONE_COUNT + 1)] = 1
     floors: Annotated[tuple[Annotated[int, Meta(ge=0)], ...], Meta(min_length=1)] | None = None
+    tablet: Annotated[int, Meta(ge=0)] | None = None
+    """With the target "tablet", its number. None draws among those that have started."""
     fill_target: FaultTarget | None = None
     """If fewer than `count` nodes match, draw the rest from this target, on any floor."""
     spread_s: Seconds = 0
@@ -268,6 +282,13 @@ class Scenario(Section, frozen=True):
     model: ModelSection = ModelSection()
     replication: ReplicationSection = ReplicationSection()
     faults: tuple[Fault, ...] = ()
+    tablets: Annotated[tuple[TabletSection, ...], Meta(max_length=MAX_TABLET_COUNT - 1)] = ()
+    """Those after tablet 0."""
+
+    @property
+    def all_tablets(self) -> tuple[TabletSection, ...]:
+        """By tablet number."""
+        return TabletSection(), *self.tablets
 
     @property
     def declared_odometry(self) -> OdometryKind:

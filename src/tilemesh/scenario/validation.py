@@ -15,9 +15,9 @@ _SITE_KEYS: Final = ("search_bounds", "floor_levels_m", "entrance")
 # packaged scenario. The keys below are refused, since they indicate a missing or wrong `kind`.
 _KEYS_BY_KIND: Final[dict[str, set[str]]] = {
     "parking": {"search_bounds"},
-    "mesh": {*_FILE_KEYS, "entrance", "search_bounds"},
+    "mesh": {*_FILE_KEYS, "entrance", "extra_entrances", "search_bounds"},
     "recording": {*_FILE_KEYS, *_CAMERA_KEYS, *_POSE_KEYS, *_BAG_KEYS},
-    "site": {*_SITE_KEYS},
+    "site": {*_SITE_KEYS, "extra_entrances"},
 }
 
 
@@ -35,8 +35,23 @@ def validate_scenario(scenario: Scenario) -> None:
         )
     if scenario.sensor.dropout + scenario.sensor.outliers > 1:
         raise ScenarioError("sensor.dropout and sensor.outliers must add up to at most 1")
+    for index, tablet in enumerate(scenario.tablets):
+        _validate_start(f"tablets[{index}]", tablet.entrance, "start_s", tablet.start_s, scenario)
     for index, fault in enumerate(scenario.faults):
         _validate_fault(fault, f"faults[{index}]", scenario)
+
+
+def _validate_start(key: str, entrance: int, time_key: str, t: float, scenario: Scenario) -> None:
+    if entrance >= (count := scenario.building.entrance_count):
+        source = "entrances" if scenario.building.kind == "parking" else "extra_entrances"
+        raise ScenarioError(
+            f"{key}.entrance = {entrance}: the entrances are 0 to {count - 1}; "
+            f"see building.{source}"
+        )
+    if t >= scenario.duration_s:
+        raise ScenarioError(
+            f"{key}.{time_key} = {t:g} must be before duration_s = {scenario.duration_s:g}"
+        )
 
 
 def _validate_building(building: BuildingSection) -> None:
@@ -81,10 +96,10 @@ def _validate_site(building: BuildingSection) -> None:
     if not (bounds and levels_m and entrance):
         missing = [f"building.{key}" for key in _SITE_KEYS if getattr(building, key) is None]
         raise ScenarioError(f'building.kind = "site" requires {", ".join(missing)}')
-    if not all(low <= value <= high for value, low, high in zip(entrance, *bounds, strict=True)):
-        raise ScenarioError(
-            f"building.entrance = {list(entrance)} is outside building.search_bounds"
-        )
+    extra_points = {f"extra_entrances[{i}]": p for i, p in enumerate(building.extra_entrances)}
+    for key, point in {"entrance": entrance, **extra_points}.items():
+        if not all(low <= value <= high for value, low, high in zip(point, *bounds, strict=True)):
+            raise ScenarioError(f"building.{key} = {list(point)} is outside building.search_bounds")
     if not bounds[0][2] <= levels_m[0] <= levels_m[-1] < bounds[1][2]:
         raise ScenarioError(
             f"building.floor_levels_m = {list(levels_m)} must be within building.search_bounds, "
@@ -118,6 +133,11 @@ def _validate_fault(fault: Fault, key: str, scenario: Scenario) -> None:
     ):
         if is_set and fault.kind != kind:
             raise ScenarioError(f'{key}.{name} applies only to kind = "{kind}"')
+    if fault.tablet is not None:
+        if fault.target != "tablet" or fault.count > 1 or fault.kind in ("partition", "collapse"):
+            raise ScenarioError(f'{key}.tablet applies only to target = "tablet" with count = 1')
+        if fault.tablet > (last := len(scenario.tablets)):
+            raise ScenarioError(f"{key}.tablet = {fault.tablet}: the tablets are 0 to {last}")
     if fault.spread_s and fault.kind in ("partition", "collapse"):
         raise ScenarioError(f'{key}.spread_s does not apply to kind = "{fault.kind}"')
     building = scenario.building

@@ -106,9 +106,11 @@ def open_server(
         yield uvicorn.Server(config), listener
 
 
-def serve_run(run_directory: Path, endpoint: Endpoint, on_ready: Callable[[], None]) -> None:
+def serve_run(
+    run_directory: Path, endpoint: Endpoint, on_ready: Callable[[], None], tablet: int | None = None
+) -> None:
     """Serve a finished run until SIGINT. `on_ready` is called once connections are accepted."""
-    tablet_directory = find_tablet_directory(run_directory)
+    tablet_directory = find_tablet_directory(run_directory, tablet)
     # It extends the live mission's id, so an open page reloads and keeps its drafts.
     run_id = f"{read_run_id(tablet_directory)}-finished"
     with open_server(tablet_directory, endpoint, None, run_id) as (server, listener):

@@ -19,7 +19,7 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.node_files import check_tablet_files
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
-from tilemesh.runtime.tablet_views import TABLET_NAME, check_model
+from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, select_tablet
 
 _INDEX_ERROR_CODES: Final = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _NO_INODE: Final = -1
@@ -74,20 +74,26 @@ class Snapshot:
         return view.sequence if view else 0
 
 
-def find_tablet_directory(run_directory: Path) -> Path:
-    """Raises ValueError unless `run_directory` holds a map that this release can decode."""
+def find_tablet_directory(run_directory: Path, tablet: int | None = None) -> Path:
+    """Raises ValueError unless `run_directory` holds a map that this release can decode.
+
+    `tablet` is a tablet's number; None selects the lowest one that has its disk.
+    """
     directory = RunDirectory(run_directory)
-    path = directory.get_database_path(TABLET_NAME)
+    name = (
+        select_tablet(directory, tablet) if (directory.path / "plan.json").exists() else TABLET_NAME
+    )
+    path = directory.get_database_path(name)
     if not path.is_file():
         raise ValueError(f"{run_directory} is not a run directory: {path} is missing")
-    if directory.is_remote(TABLET_NAME) and not _has_status(path):
+    if directory.is_remote(name) and not _has_status(path):
         raise ValueError(
             f"{run_directory} has only the tablet's launch disk: it has not started, or runs on "
             "another host. Use that host's directory, or `collect` them all"
         )
     plan = directory.read_plan()
     check_model(directory, SceneModel(plan.merge_rule))
-    check_tablet_files(directory, plan)
+    check_tablet_files(directory, plan, name)
     return path.parent
 
 

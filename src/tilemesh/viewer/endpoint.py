@@ -55,18 +55,20 @@ def open_listener(host: str, port: int) -> socket.socket:
 
 
 def create_endpoint(
-    host: str = "127.0.0.1", port: int = 0, directory: str | Path | None = None
+    host: str = "127.0.0.1", port: int = 0, directory: str | Path | None = None, tablet: int = 0
 ) -> Endpoint:
     """Check that the address can be bound, and resolve `port` 0 to a free port.
 
-    With the `directory` of a planned mission, the token and that port outlast a restart.
+    With the `directory` of a planned mission, the token and that port outlast a restart. The
+    number `tablet` is added to a given or derived port.
     """
     if not host:
         raise ScenarioError("host must not be empty; 0.0.0.0 means all interfaces")
     key = secrets.token_bytes() if directory is None else RunDirectory(directory).read_plan().key
     secret = hashlib.blake2s(key, person=b"endpoint").digest()
+    port += tablet if port else 0
     if directory is not None and not port:
-        derived_port = _DERIVED_PORTS[int.from_bytes(secret[-4:]) % len(_DERIVED_PORTS)]
+        derived_port = _DERIVED_PORTS[(int.from_bytes(secret[-4:]) + tablet) % len(_DERIVED_PORTS)]
         with suppress(ScenarioError), open_listener(host, derived_port):
             port = derived_port
     with open_listener(host, port) as listener:

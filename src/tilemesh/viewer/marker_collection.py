@@ -12,7 +12,6 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
-from tilemesh.runtime.tablet_views import TABLET_NAME
 from tilemesh.viewer.annotation_migration import read_replica_copies
 from tilemesh.viewer.annotations import DATABASE_NAME, AnnotationStore
 
@@ -23,12 +22,18 @@ _FIRST_KEYED_PLAN_VERSION: Final = 4
 def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> None:
     """Where the order of two hosts' writes is unknown, both stay as versions."""
     output, sources = RunDirectory(output_directory), list(map(RunDirectory, sorted(source_paths)))
+    plan = output.read_plan()
+    for name in plan.list_names(plan.tablet_ids):
+        _collect_tablet_markers(sources, output, name)
+
+
+def _collect_tablet_markers(sources: list[RunDirectory], output: RunDirectory, name: str) -> None:
     mission_id = output.read_plan().mission_id
-    store = AnnotationStore(output.get_node_directory(TABLET_NAME), mission_id)
-    telemetry = [read_complete_lines(source.get_telemetry_path(TABLET_NAME)) for source in sources]
+    store = AnnotationStore(output.get_node_directory(name), mission_id)
+    telemetry = [read_complete_lines(source.get_telemetry_path(name)) for source in sources]
     writes = set(_iterate_copies(output))
     for source, lines in zip(sources, telemetry, strict=True):
-        source_store = AnnotationStore(source.get_node_directory(TABLET_NAME), mission_id)
+        source_store = AnnotationStore(source.get_node_directory(name), mission_id)
         # Another source continues a backup's records, and so has seen all its writes.
         is_backup = any(len(o) > len(lines) and o[: len(lines)] == lines for o in telemetry)
         if not is_backup or source.read_plan_version() >= _FIRST_KEYED_PLAN_VERSION:

@@ -7,7 +7,7 @@ import sqlite3
 import subprocess
 import sys
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import astuple
 from pathlib import Path
@@ -155,8 +155,12 @@ def read_run_id(tablet_directory: Path) -> str:
     return f"{(tablet_directory.parent.parent / 'plan.json').stat().st_mtime_ns:x}"
 
 
-def create_viewer_hook(endpoint: Endpoint, *, is_simulated: bool = False) -> TabletHook:
+def create_viewer_hook(
+    endpoint: Endpoint | Mapping[str, Endpoint], *, is_simulated: bool = False
+) -> TabletHook:
     """Return the `RunOptions.tablet_hook` that serves the live page at `endpoint`.
+
+    Several tablets need one each, by name.
 
     Simulations of one seed share their mission key, so their run id extends the mission id.
     """
@@ -165,7 +169,8 @@ def create_viewer_hook(endpoint: Endpoint, *, is_simulated: bool = False) -> Tab
         node: Node, directory: Path, get_time: Callable[[], float]
     ) -> Callable[[bool], None]:
         tablet = cast(Tablet, node)
-        host, port, token = astuple(endpoint)
+        address = endpoint if isinstance(endpoint, Endpoint) else endpoint[directory.name]
+        host, port, token = astuple(address)
         return start_live_viewer(
             directory,
             tablet.set_priority_tiles,

@@ -36,6 +36,7 @@ class Building:
     entrance: Vector
     """A point in free space, where the tablet stands and the drones launch."""
     generated: bool = False
+    extra_entrances: tuple[Vector, ...] = ()
     holes: tuple[SlabHole, ...] = ()
     """Generated buildings only."""
     landings: tuple[Vector, ...] = ()
@@ -56,6 +57,10 @@ class Building:
     """The centres of the painted human figures."""
     targets: tuple[Target, ...] = ()
     """As at the launch: a collapse can remove or bury the surface of some."""
+
+    @property
+    def entrances(self) -> tuple[Vector, ...]:
+        return self.entrance, *self.extra_entrances
 
     def compute_digest(self) -> str | None:
         """Identify the content of a mesh or a recording. The scenario identifies any other."""

@@ -37,6 +37,7 @@ def create_site(scenario: Scenario) -> tuple[Building, FlightPlan]:
         bounds=bounds,
         floor_levels_m=levels_m,
         entrance=entrance,
+        extra_entrances=section.extra_entrances,
     )
     flights = {
         node_id: Flight(

@@ -78,6 +78,15 @@ class World:
         """A recording's full-resolution frames that no scout gets; otherwise empty."""
         return self.recording.held_out_frames if self.recording else ()
 
+    @property
+    def entrances(self) -> tuple[Vector, ...]:
+        return self.flight_plan.stations[0].position, *self.building.extra_entrances
+
+    @property
+    def tablet_positions(self) -> tuple[Vector, ...]:
+        """By tablet number."""
+        return tuple(self.entrances[tablet.entrance] for tablet in self.scenario.all_tablets)
+
     def is_steered(self, node_id: int) -> bool:
         """Return whether a node steers its drone. Its planned flight is then only the reference."""
         flight = self.flight_plan.flights.get(node_id)
@@ -136,6 +145,7 @@ class World:
             site_rotation=self.building.site_rotation,
             duration_s=scenario.duration_s,
             radio_time_s=scenario.swarm.radio_time_s,
+            tablet_positions=self.tablet_positions if scenario.tablets else (),
         )
 
     def compute_station_checksum(self) -> float:

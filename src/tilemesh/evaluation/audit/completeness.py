@@ -1,5 +1,6 @@
 """Refuses a directory that lacks records, since no verdict on it would be true."""
 
+import math
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -43,7 +44,7 @@ def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
     losses = list_disk_losses(directory)
     faults = (f for f in _list_faults(directory) if f.index >= 0 or f.target == SHUTDOWN_TARGET)
     crashes = [fault for fault in faults if fault.kind in CRASH_KINDS]
-    for node_id in range(plan.replica_count + 1):
+    for node_id in (*plan.tablet_ids, *plan.replica_ids):
         name = plan.get_node_name(node_id)
         path = directory.get_database_path(name).relative_to(directory.path)
         if directory.is_remote(name):
@@ -67,7 +68,7 @@ def check_histories(directory: RunDirectory, plan: MissionPlan) -> None:
     if not has_ended and any(f.kind in _DISK_LOSS_KINDS for f in directory.read_scenario().faults):
         raise IncompleteRunError(directory, "run.json, which names the lost disks, is missing")
     crashes = [fault for fault in faults if fault.kind in CRASH_KINDS]
-    for name in map(plan.get_node_name, range(plan.drone_count + 1)):
+    for name in _list_started_nodes(directory, plan):
         path = directory.get_history_path(name)
         data, reason = path.read_bytes() if path.exists() else b"", None
         if read_damaged_tail(path):
@@ -85,7 +86,7 @@ def check_histories(directory: RunDirectory, plan: MissionPlan) -> None:
 
 def check_record_counts(directory: RunDirectory, plan: MissionPlan) -> None:
     """Each history must have all records that its telemetry counts, and no foreign one."""
-    for name in map(plan.get_node_name, range(plan.drone_count + 1)):
+    for name in plan.list_names(plan.node_ids):
         boot_counts, foreign_owner = count_history_records(directory, plan, name)
         path = f"history/{name}.jsonl"
         if foreign_owner:
@@ -131,6 +132,14 @@ def _read_records(directory: RunDirectory) -> list[RunRecord]:
     if (directory.path / "run.json").exists():
         return [directory.read_run()]
     return [record for starts in read_host_results([directory]).values() for record in starts]
+
+
+def _list_started_nodes(directory: RunDirectory, plan: MissionPlan) -> list[str]:
+    """A run may be stopped before a tablet's start."""
+    end_s = max((record.end_s for record in _read_records(directory)), default=math.inf)
+    tablets = zip(plan.tablet_ids, directory.read_scenario().all_tablets, strict=True)
+    tablet_ids = [node_id for node_id, tablet in tablets if tablet.start_s < end_s or not node_id]
+    return plan.list_names(sorted((*tablet_ids, *plan.drone_ids)))
 
 
 def _list_faults(directory: RunDirectory) -> list[FaultRecord]:

@@ -245,7 +245,7 @@ def replay_run(path: str | Path) -> ReplayResult:
     check_model_hashes(directory, model, {submit.model_hash for submit in logs.list_submits()})
     tile_events = read_history(directory).tile_events if any(logs.epochs.values()) else {}
     tablet_views = {
-        name: group_views_by_tile(read_tablet_views(directory).views)
+        name: group_views_by_tile(read_tablet_views(directory, name=name).views)
         for name in list_archive_paths(directory, plan)
     }
 

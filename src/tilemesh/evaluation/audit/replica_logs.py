@@ -91,7 +91,7 @@ def list_replica_disks(directory: RunDirectory, plan: MissionPlan) -> list[str]:
 
     Raises `ScenarioError` if a later release wrote a disk, or if no disk has a known format.
     """
-    all_names = map(plan.get_node_name, range(1, plan.replica_count + 1))
+    all_names = plan.list_names(plan.replica_ids)
     names = [name for name in all_names if directory.get_database_path(name).exists()]
     unknown_count = 0
     for name in names:

@@ -2,7 +2,7 @@
 
 import sqlite3
 from dataclasses import dataclass
-from itertools import chain
+from itertools import chain, starmap
 from math import inf
 from operator import itemgetter
 from pathlib import Path
@@ -29,7 +29,6 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import (
     check_model,
     check_model_hashes,
-    group_views_by_tile,
     read_tablet_views,
 )
 
@@ -99,11 +98,17 @@ class _Auditor:
         for event in chain.from_iterable(history.tile_events.values()):
             start_s, end_s = self._boot_periods_s.get(key := (event.node, event.boot), (inf, -inf))
             self._boot_periods_s[key] = min(start_s, event.t), max(end_s, event.t)
-        self._tablet_views: dict[int, list[StoredView]] = {}
-        try:
-            self._tablet_views = group_views_by_tile(read_tablet_views(directory).views)
-        except sqlite3.DatabaseError as error:
-            self.read_errors.append((5, f"the tablet's database cannot be read: {error}"))
+        self._tablet_views: dict[int, list[tuple[str, StoredView]]] = {}
+        """By tile, each with the name of its reader."""
+        for number, name in enumerate(plan.list_names(plan.tablet_ids)):
+            tablet, reader = (
+                (name, f"the operator of {name}") if number else ("the tablet", "the operator")
+            )
+            try:
+                for view in read_tablet_views(directory, name=name).views:
+                    self._tablet_views.setdefault(view.tile, []).append((reader, view))
+            except sqlite3.DatabaseError as error:
+                self.read_errors.append((5, f"{tablet}'s database cannot be read: {error}"))
 
     def list_tiles(self) -> list[int]:
         return sorted({*self.logs.tiles, *self._history.tile_events, *self._tablet_views})
@@ -113,7 +118,7 @@ class _Auditor:
         if not 0 <= tile < self._plan.grid.tile_count:
             return [(5, f"a record names tile {tile}, which is outside the grid")], 0, 0
         events: list[HistoryEvent] = list(self._history.tile_events.get(tile, ()))
-        events += map(self._convert_stored_view, self._tablet_views.get(tile, ()))
+        events += starmap(self._convert_stored_view, self._tablet_views.get(tile, ()))
         logs, superseded_logs = self.logs.split_logs(tile)
         named_logs = {str(index): log for index, log in enumerate(superseded_logs)}
         audit = TileAudit(
@@ -131,7 +136,7 @@ class _Auditor:
             audit.count_lost_deltas(),
         )
 
-    def _convert_stored_view(self, row: StoredView) -> ReadEvent:
+    def _convert_stored_view(self, reader: str, row: StoredView) -> ReadEvent:
         """The operator reads the tablet's database, so each stored view is checked as a read."""
         try:
             view_digest = format_digest(self._model.decode_view(row.data, row.quality))
@@ -139,7 +144,7 @@ class _Auditor:
             view_digest = "malformed"
         return ReadEvent(
             t=row.t,
-            node="the operator",
+            node=reader,
             boot=0,
             tile=row.tile,
             status="ok",
@@ -151,7 +156,7 @@ class _Auditor:
 
     def _list_lost_disks(self, tile: int, t: float) -> set[str]:
         shard = max(log.shard for log in self.logs.tiles[tile].values())
-        node_ids = self.logs.past_members[shard] or range(1, self._plan.replica_count + 1)
+        node_ids = self.logs.past_members[shard] or self._plan.replica_ids
         lost = {name for fault in self._disk_losses if fault.at_s >= t for name in fault.nodes}
         return {
             name

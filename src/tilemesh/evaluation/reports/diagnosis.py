@@ -11,7 +11,6 @@ from tilemesh.evaluation.reports.node_series import NodeSeries, find_shard_voter
 from tilemesh.evaluation.scoring.frame_sources import PlannedFrames
 from tilemesh.evaluation.scoring.thresholds import TOLERANCE_M
 from tilemesh.evaluation.trajectories import read_positions
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.sharding.diagnosis import ShardDiagnosis, diagnose_shard
 from tilemesh.runtime.radio_models import Link, RadioSite, load_radio_model
 from tilemesh.runtime.records import CRASH_KINDS, RunRecord
@@ -137,17 +136,17 @@ def _diagnose_disks(
 def list_cut_off_nodes(
     world: World, directory: RunDirectory, run: RunRecord, nodes: Sequence[NodeSeries]
 ) -> tuple[str, ...]:
-    """Return the running drones that no chain of relays joins to the tablet at the end.
+    """Return the running drones that no chain of relays joins to a tablet at the end.
 
     Any drone of an exploring swarm can relay, and link faults are ignored. A few scouts are often
     out of range, so the result is empty unless it has `_MIN_CUT_OFF_SHARE` of the nodes.
     """
     site, down_nodes = RadioSite(world), list_down_nodes(run, nodes)
     get_link = load_radio_model(world.scenario.radio.model)(world.scenario, site)
-    (rows,) = read_positions(world, directory.read_plan(), directory, [run.end_s])
+    (rows,) = read_positions(world, plan := directory.read_plan(), directory, [run.end_s])
     positions = list(map(convert_to_vector, rows))
-    unreached = [n for n in range(TABLET_ID + 1, len(nodes)) if nodes[n].name not in down_nodes]
-    relay_ids = [TABLET_ID]
+    unreached = [n for n in plan.drone_ids if nodes[n].name not in down_nodes]
+    relay_ids = list(plan.tablet_ids)
     for relay_id in relay_ids:
         for node_id in list(unreached):
             link = get_link(positions[node_id], positions[relay_id])

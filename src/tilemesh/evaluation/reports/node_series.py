@@ -61,7 +61,7 @@ def read_node_series(directory: RunDirectory, plan: MissionPlan) -> list[NodeSer
     return list(
         map_in_workers(
             lambda node_id: _read_series(directory, plan, node_id),
-            range(plan.drone_count + 1),
+            plan.node_ids,
             chunk_size=16,
         )
     )

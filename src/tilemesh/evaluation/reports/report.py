@@ -66,6 +66,13 @@ class HotTile(msgspec.Struct, frozen=True):
     longest_wait_s: float
 
 
+class TabletScores(msgspec.Struct, frozen=True):
+    name: str
+    time_to_usable_s: float | None
+    """From the tablet's start."""
+    final_recall: float | None
+
+
 class Report(FinalScores, frozen=True, kw_only=True):
     format_version: int = REPORT_FORMAT_VERSION
     scenario: str
@@ -130,6 +137,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     """Acknowledged deltas in no log on a surviving tablet or a readable disk. None if unaudited."""
     shutdown_count: int = 0
     """The drones that reached the end of `swarm.radio_time_s`."""
+    tablets: tuple[TabletScores, ...] = ()
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))

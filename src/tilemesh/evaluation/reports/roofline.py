@@ -55,7 +55,7 @@ def compute_roofline(
     until_s = scores.time_to_usable_s or end_s
     if until_s <= 0:
         return None
-    tablet, drones = nodes[TABLET_ID], nodes[TABLET_ID + 1 :]
+    tablet, drones = nodes[TABLET_ID], [nodes[node_id] for node_id in plan.drone_ids]
     air_bytes = plan.radio.bytes_per_s * until_s
     flight_s = until_s if scores.explored_s is None else min(scores.explored_s, until_s)
     resources: dict[Resource, ResourceUse] = {

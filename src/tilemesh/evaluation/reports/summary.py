@@ -22,6 +22,7 @@ def summarize_report(report: Report) -> list[str]:
         *_describe_pose_error(report),
         *_describe_audit(report),
         _describe_map(report),
+        *_describe_tablets(report),
         *_describe_colors(report),
         _describe_traffic(report),
         *_describe_faults(report),
@@ -174,6 +175,16 @@ def _describe_map(report: Report) -> str:
         if recall is not None:
             sentences.append(f"The tablet holds {recall:.1%} of {surface}.")
     return " ".join(sentences)
+
+
+def _describe_tablets(report: Report) -> Iterator[str]:
+    if len(report.tablets) > 1:
+        times = (
+            f"{tablet.name} " + ("not at the end" if t is None else f"{t:.0f} s")
+            for tablet in report.tablets
+            for t in [tablet.time_to_usable_s]
+        )
+        yield f"Usable, from each tablet's start: {', '.join(times)}."
 
 
 def _describe_colors(report: Report) -> Iterator[str]:

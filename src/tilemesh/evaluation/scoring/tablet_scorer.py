@@ -15,14 +15,17 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.runtime.lost_maps import list_lost_map_paths, read_lost_map
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import read_tablet_views
+from tilemesh.runtime.tablet_views import TABLET_NAME, read_tablet_views
 
 
 class TabletScorer:
     """The scores after any sequence of calls equal those of one pass over the final files."""
 
-    def __init__(self, truth: GroundTruth, directory: RunDirectory) -> None:
-        self._truth = truth
+    def __init__(
+        self, truth: GroundTruth, directory: RunDirectory, name: str = TABLET_NAME
+    ) -> None:
+        self.name = name
+        self.truth = truth
         self._directory = directory
         self._model = SceneModel(truth.world.scenario.merge.rule)
         self._last_view: StoredView | None = None
@@ -39,10 +42,11 @@ class TabletScorer:
 
     def read_views(self) -> float:
         """Score new views, and return the time up to which the database is complete."""
-        for path in list_lost_map_paths(self._directory)[len(self._lost_map_paths) :]:
+        for path in list_lost_map_paths(self._directory, self.name)[len(self._lost_map_paths) :]:
             self._score_lost_map(path)
         last = self._last_view
-        views, complete_s = read_tablet_views(self._directory, last.sequence - 1 if last else 0)
+        after_sequence = last.sequence - 1 if last else 0
+        views, complete_s = read_tablet_views(self._directory, after_sequence, self.name)
         if last and views[:1] != [last]:  # The disk was wiped or rolled back.
             self._last_view, self.scorer = None, self._create_scorer()
             return self.read_views()
@@ -60,11 +64,11 @@ class TabletScorer:
         self._last_view, self.scorer = None, self._create_scorer()
 
     def _create_scorer(self) -> Scorer:
-        scorer = Scorer(self._truth.world, self._truth)
+        scorer = Scorer(self.truth.world, self.truth)
         scorer.samples += self._earlier_samples
         return scorer
 
     def _decode_view(self, row: StoredView) -> MapUpdate:
         view = self._model.decode_view(row.data, row.quality)
-        surface = self._model.extract_surface(self._truth.world.grid, row.tile, view)
+        surface = self._model.extract_surface(self.truth.world.grid, row.tile, view)
         return MapUpdate(row.t, row.tile, surface, view.cells)

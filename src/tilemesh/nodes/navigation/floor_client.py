@@ -7,6 +7,7 @@ import numpy as np
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest
 from tilemesh.nodes.scout.verification_writer import has_spare_air_time
+from tilemesh.nodes.tablet_precedence import find_directing_tablet
 from tilemesh.protocol.hardware import TrafficClass
 
 _REPLY_TIMEOUT_S: Final = 5.0
@@ -45,7 +46,7 @@ class FloorClient:
         index = np.subtract(context.platform.get_position(), grid.origin) // grid.tile_size_m
         tile = grid.get_tile_id(*index.clip(0, np.subtract(grid.shape, 1)).astype(int).tolist())
         request = FloorRequest(tile, self._assignment_id)
-        tablet_id = context.plan.tablet_ids[0]
+        tablet_id = find_directing_tablet(context)
         context.send_message(now, tablet_id, request, TrafficClass.CONTROL, key="floor")
         self._timeout_count += 1
         timeout_s = _REPLY_TIMEOUT_S * self._timeout_count

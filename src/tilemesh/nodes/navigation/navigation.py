@@ -19,7 +19,7 @@ from tilemesh.nodes.navigation.gossip import Gossiper
 from tilemesh.nodes.navigation.messages import Gossip
 from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
-from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.mission import MissionPlan
 
 _TICK_S: Final = 1.0
 
@@ -118,7 +118,7 @@ class Navigation:
             if navigator.is_relay != self._is_relay:
                 self._is_relay = navigator.is_relay
                 mesh.set_relaying(now, self._is_relay)
-        if navigator or self._node_id == TABLET_ID:
+        if navigator or self._node_id in self._plan.tablet_ids:
             self._gossiper.poll(now, navigator, self._is_relay)
 
     def _read_links(self) -> Links:
@@ -128,7 +128,7 @@ class Navigation:
             routed_count = sum(map(mesh.has_route, self._plan.replica_ids))
             has_majority = routed_count > min(replica_count / 2, LARGE_PARTITION_SIZE)
         else:
-            has_majority = any(neighbour.node_id != TABLET_ID for neighbour in neighbours)
+            has_majority = any(item.node_id not in self._plan.tablet_ids for item in neighbours)
         attached_count = self._reporter.count_attached_scouts()
         has_all_replicas = routed_count == replica_count
         return Links(neighbours, mesh.get_uplink(), attached_count, has_majority, has_all_replicas)

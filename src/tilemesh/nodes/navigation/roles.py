@@ -109,7 +109,7 @@ class ExploringTablet(_NavigationMixin, Tablet):
                 self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
 
     def poll(self, now: float) -> None:
-        if self._store.is_loaded:
+        if self._store.is_loaded and self._is_directing:
             self._add_survey_tasks(now)
         super().poll(now)
 

@@ -25,6 +25,7 @@ from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.nodes.tablet.view_restorer import ViewRestorer
+from tilemesh.nodes.tablet_precedence import find_directing_tablet
 from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
@@ -44,15 +45,15 @@ _MAX_PAUSE_S: Final = 5.0
 _DRAINED_AFTER_S: Final = 15.0
 
 
-def create_map_layout(plan: MissionPlan) -> MapLayout:
+def create_map_layout(plan: MissionPlan, tablet_id: int = TABLET_ID) -> MapLayout:
     return MapLayout(
         plan.grid,
         plan.floor_levels_m,
-        plan.entrance,
+        plan.get_start_position(tablet_id),
         tuple(int(shard) for shard in plan_shards(plan).tile_shards),
         SceneModel(plan.merge_rule).model_hash,
         plan.mission_id,
-        tuple(plan.get_node_name(node_id) for node_id in range(1, plan.drone_count + 1)),
+        tuple(plan.list_names(plan.drone_ids)),
         compute_silence_timeout(plan),
         plan.site_offset,
         plan.navigation.mode == "explore",
@@ -62,10 +63,12 @@ def create_map_layout(plan: MissionPlan) -> MapLayout:
 
 
 class Tablet(MeshNode):
-    def __init__(self, plan: MissionPlan, platform: Platform, now: float) -> None:
-        super().__init__(TABLET_ID, plan, platform, now)
+    def __init__(
+        self, plan: MissionPlan, platform: Platform, now: float, node_id: int = TABLET_ID
+    ) -> None:
+        super().__init__(node_id, plan, platform, now)
         context, self._platform = self._context, platform
-        self._layout = layout = create_map_layout(plan)
+        self._layout = layout = create_map_layout(plan, node_id)
         self._store = MapWriter(platform.disk, layout)
         self._changes = ChangeBackup(layout)
         self._views = ViewCache(context.model, math.inf)
@@ -98,10 +101,15 @@ class Tablet(MeshNode):
         self._poses = PoseTable(plan, stored_status)
         self._changes.add_cells(stored_status.changed_cells if stored_status else {})
         has_unused_disk = stored_status is None and self._store.has_votes
-        if self._platform.is_launch_boot and has_unused_disk:
-            self.operator_state.client.record_launch(now)
-        else:
+        if not (self._platform.is_launch_boot and has_unused_disk):
             self._start_resync(now)
+        elif context.node_id == TABLET_ID:
+            self.operator_state.client.record_launch(now)
+
+    @property
+    def _is_directing(self) -> bool:
+        """Only the lowest tablet in contact gives the scouts tasks. This is advisory."""
+        return find_directing_tablet(self._context) == self._context.node_id
 
     def _start_resync(self, now: float) -> None:
         """Fetch what an earlier boot may have served, and replace that boot's status."""
@@ -179,7 +187,8 @@ class Tablet(MeshNode):
             self._priority_tiles = priority_tiles
             self._feed.set_priority_tiles(priority_tiles)
             self._regions.mark_region(now, priority_tiles, self._verifies_floor)
-        self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
+        if self._is_directing:
+            self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now)
         if self._archiver:
             self._archiver.poll(now, self._feed.has_spare_air_time)

@@ -26,7 +26,7 @@ class Archive:
         self._file, self._frames = file, RedoFile(file, mission_id.encode())
         self.trees: dict[int, LogTree] = defaultdict(LogTree)
         """By shard. They hold only what has been synced."""
-        self._segments: list[Segment] = []
+        self.segments: list[Segment] = []
         self.size_bytes = self._checksum = 0
         self._measure_file()
         for frame in self._frames.scan_frames():
@@ -49,7 +49,7 @@ class Archive:
         size_bytes, checksum = self.size_bytes, self._checksum
         try:
             self._measure_file()
-            self._append_segments(self._segments)
+            self._append_segments(self.segments)
         except BaseException:
             self.size_bytes, self._checksum = size_bytes, checksum
             raise
@@ -57,7 +57,7 @@ class Archive:
     def _index_segment(self, segment: Segment) -> None:
         if not (tree := self.trees[segment.shard]).has_segment(segment):
             tree.add_segment(segment)
-            self._segments.append(segment)
+            self.segments.append(segment)
 
     def _measure_file(self) -> None:
         data = self._file.read(0, self._file.measure_size())

@@ -34,7 +34,10 @@ _NAME_ID: Final = 1
 
 
 def create_owner(plan: MissionPlan, node_id: int) -> Owner:
-    return Owner(plan.mission_id, plan.get_node_name(node_id))
+    """One tablet may start from a copy of another's disk, which is like an old disk of its own."""
+    return Owner(
+        plan.mission_id, "tablet" if node_id in plan.tablet_ids else plan.get_node_name(node_id)
+    )
 
 
 def write_owner(database: sqlite3.Connection, owner: Owner) -> None:

@@ -13,7 +13,8 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import MissionPlan, get_tablet_name
+from tilemesh.runtime.archive_files import collect_archives
 from tilemesh.runtime.deployment.node_records import (
     decode_boot_line,
     find_outages,
@@ -80,9 +81,11 @@ def collect_run(
         with tempfile.TemporaryDirectory(dir=output.path, prefix=".collect-") as staging_path:
             staging = RunDirectory(staging_path)
             staging.create(scenario, plan)
-            for node_id in range(plan.drone_count + 1):
-                _collect_node(plan.get_node_name(node_id), sources, staging)
-            collect_views(sources, staging)
+            for name in plan.list_names(plan.node_ids):
+                _collect_node(name, sources, staging)
+            for name in plan.list_names(plan.tablet_ids):
+                collect_views(sources, staging, name)
+                collect_archives(sources, staging, name)
             collect_lost_maps(sources, staging)
             if results or scenario.building.kind != "site":
                 staging.write_run(record := _create_record(staging, plan, results))
@@ -122,7 +125,7 @@ def _copy_writable(source: Path, destination: Path) -> None:
 def _create_record(
     directory: RunDirectory, plan: MissionPlan, results: dict[str, list[RunRecord]]
 ) -> RunRecord:
-    names = map(plan.get_node_name, range(plan.drone_count + 1))
+    names = plan.list_names(plan.node_ids)
     node_boots = {name: read_boot_times(directory, name) for name in names}
     last_times_s = [times_s[-1] for boots in node_boots.values() for times_s in boots]
     if not last_times_s and not results:
@@ -131,6 +134,7 @@ def _create_record(
     last_s = min(max(last_times_s, default=0.0), scenario.duration_s + scenario.drain_s)
     record = _merge_results(results, last_s)
     violations = []
+    start_times_s = {get_tablet_name(n): t.start_s for n, t in enumerate(scenario.all_tablets)}
     outages: list[OutageRecord] = []
     for name, boots in node_boots.items():
         final_records = directory.read_final_telemetry(name)
@@ -139,7 +143,7 @@ def _create_record(
         until_s = final_records[-1].t if is_stopped else record.end_s
         has_died = record.end_reason != "interrupted" and any(r.is_running for r in final_records)
         has_died = has_died and max(map(max, boots)) < until_s
-        outages += find_outages(name, boots, record, until_s, has_died)
+        outages += find_outages(name, boots, record, until_s, has_died, start_times_s.get(name, 0))
     reasons = [*record.invalid_reasons]
     reasons += describe_outages(o for o in outages if o.end_s is None and node_boots[o.node])
     if missing_names := [name for name, boots in node_boots.items() if not boots]:

@@ -111,9 +111,9 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     plan, scenario = directory.read_plan(), directory.read_scenario()
     if config.key != plan.key:
         raise ScenarioError(f"{path} and {directory.path}/plan.json are from different plans")
-    node_ids, host_indices = range(plan.drone_count + 1), range(len(config.hosts))
+    node_ids, host_indices = plan.node_ids, range(len(config.hosts))
     if not config.node_ids or not set(config.node_ids) <= set(node_ids):
-        raise ScenarioError(f"{path}: node_ids must list ids from 0 to {plan.drone_count}")
+        raise ScenarioError(f"{path}: node_ids must list ids from 0 to {node_ids[-1]}")
     if len(config.node_hosts) != len(node_ids) or not set(config.node_hosts) <= set(host_indices):
         raise ScenarioError(f"{path}: node_hosts must hold {len(node_ids)} indices into hosts")
     end_s = scenario.duration_s + scenario.drain_s

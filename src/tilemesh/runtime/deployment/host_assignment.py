@@ -18,14 +18,14 @@ _MEMBER_WEIGHT: Final = 1000
 
 
 def assign_hosts(plan: MissionPlan, host_count: int) -> list[int]:
-    """Return each node's host index. The tablet is on host 0, and host loads are even."""
+    """Return each node's host index. Tablet 0 is on host 0, and host loads are even."""
     node_hosts = [0, *_color_replicas(plan, host_count).values()]
     node_counts = Counter(node_hosts)
     for _ in range(plan.drone_count - plan.replica_count):
         host = min(range(host_count), key=node_counts.__getitem__)
         node_counts[host] += 1
         node_hosts.append(host)
-    return node_hosts
+    return node_hosts + [number % host_count for number in range(1, len(plan.tablet_ids))]
 
 
 def list_host_warnings(plan: MissionPlan) -> list[str]:

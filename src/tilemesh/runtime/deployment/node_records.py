@@ -12,11 +12,12 @@ from typing import Final, Literal, NamedTuple
 
 import msgspec
 
+from tilemesh.protocol.mission import is_tablet_name
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.records import CRASH_KINDS, OutageRecord, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
-from tilemesh.runtime.tablet_views import TABLET_NAME, read_tablet_views
+from tilemesh.runtime.tablet_views import read_tablet_views
 from tilemesh.scenario.errors import ScenarioError
 
 MAX_RECORD_GAP_S: Final = 2.5 * TELEMETRY_INTERVAL_S
@@ -113,8 +114,10 @@ def _list_incomplete_boots(sources: dict[_Activity, RunDirectory], name: str) ->
 
 def _measure_data(directory: RunDirectory, name: str) -> Counter[str]:
     """Return the sum of the tablet's versions, or a replica's commit index by shard."""
-    if name == TABLET_NAME:
-        versions = {view.tile: view.version for view in read_tablet_views(directory).views}
+    if is_tablet_name(name):
+        versions = {
+            view.tile: view.version for view in read_tablet_views(directory, name=name).views
+        }
         return Counter(versions=sum(versions.values()))
     indices = Counter[str]()
     for record in directory.read_telemetry(name):
@@ -154,7 +157,12 @@ def _find_running_time(times_s: Sequence[float]) -> float:
 
 
 def find_outages(
-    name: str, boots: Sequence[Sequence[float]], run: RunRecord, until_s: float, has_died: bool
+    name: str,
+    boots: Sequence[Sequence[float]],
+    run: RunRecord,
+    until_s: float,
+    has_died: bool,
+    first_start_s: float = 0.0,
 ) -> Iterator[OutageRecord]:
     """Yield the periods before `until_s` without a record that no fault of `run` explains.
 
@@ -166,7 +174,11 @@ def find_outages(
         if name in fault.nodes and fault.kind in {*CRASH_KINDS, "pause"}
     )
     records = sorted((t, index) for index, times_s in enumerate(boots) for t in times_s)
-    records = [(0.0, 0), *(record for record in records if record[0] < until_s), (until_s, -1)]
+    records = [
+        (first_start_s, 0),
+        *(record for record in records if record[0] < until_s),
+        (until_s, -1),
+    ]
     for (start_s, boot_index), (end_s, next_index) in pairwise(records):
         is_restart = next_index > boot_index and end_s == boots[next_index][0]
         is_reported = is_restart or (has_died and next_index < 0)

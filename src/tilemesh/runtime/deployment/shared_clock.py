@@ -13,6 +13,7 @@ from contextlib import closing, suppress
 from typing import Final, NamedTuple
 
 from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.mission import is_tablet_name
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.line_files import TelemetryTail
 from tilemesh.runtime.processes.clock import MAX_LAG_S, WallClock
@@ -37,8 +38,9 @@ def read_min_time(directory: RunDirectory, names: Sequence[str]) -> float:
         for records in TelemetryTail(directory, names).read_newest_records(2)
         if records
     ]
-    if "tablet" in names:  # A power cut can take the telemetry, but not the stored statuses.
-        with suppress(*DATABASE_ERRORS), closing(directory.open_database("tablet")) as database:
+    # A power cut can take the telemetry, but not the stored statuses.
+    for name in filter(is_tablet_name, names):
+        with suppress(*DATABASE_ERRORS), closing(directory.open_database(name)) as database:
             if status := TabletStore(database).read_status():
                 times_s.append(status.t)
     return max(times_s, default=0.0)

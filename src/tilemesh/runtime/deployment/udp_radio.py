@@ -43,10 +43,10 @@ class UdpRadio:
         self._interval_s = scenario.radio.host_interval_ms / 1000
         self._exchanged_s = -math.inf
         self._clock = WallClock(config.speed, config.start_unix_s)
-        self._adapter = FrameAdapter(self.node_id, plan.drone_count + 1)
+        self._adapter = FrameAdapter(self.node_id, len(plan.node_ids))
         self._port = RadioPort(plan, scenario.radio, secrets.token_hex())
         self._frames: deque[ReceivedFrame] = deque()
-        positions = np.tile(plan.entrance, (plan.drone_count + 1, 1))
+        positions = np.array([plan.get_start_position(node_id) for node_id in plan.node_ids])
         site = create_site_parameters(scenario, plan.floor_levels_m)
         links = Links(scenario.radio, site, lambda t: positions)
         air = Air(scenario.radio, links, scenario.duration_s + scenario.drain_s)

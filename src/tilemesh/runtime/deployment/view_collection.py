@@ -18,7 +18,6 @@ from tilemesh.protocol.messages import Quality
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.formats import LaterFormatError, UnknownFormatError
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
-from tilemesh.runtime.tablet_views import TABLET_NAME
 
 _TIME_STEP_S: Final = 0.001
 """Orders the added views after all stored records, and their status after them."""
@@ -38,19 +37,19 @@ class _Map(NamedTuple):
         return (view.version, view.quality) if view else (0, Quality.FULL)
 
 
-def collect_views(sources: Sequence[RunDirectory], output: RunDirectory) -> None:
+def collect_views(sources: Sequence[RunDirectory], output: RunDirectory, name: str) -> None:
     """Append to the tablet's database in `output` each view that is newer in one of `sources`.
 
     The maps of earlier times stay unchanged. So does a damaged database, since an added view could
     be older than a damaged one.
     """
-    sources = [source for source in sources if source.get_telemetry_path(TABLET_NAME).exists()]
+    sources = [source for source in sources if source.get_telemetry_path(name).exists()]
     if len(sources) < 2:
         return
-    last = _read_map(output)
+    last = _read_map(output, name)
     newer_maps: dict[int, _Map] = {}
     for source in sorted(sources, key=attrgetter("path")):
-        other = _read_copied_map(source, output.path)
+        other = _read_copied_map(source, name, output.path)
         for tile in other.views if last.mission_id in (None, other.mission_id) else ():
             if other.get_rank(tile) > newer_maps.get(tile, last).get_rank(tile):
                 newer_maps[tile] = other
@@ -66,7 +65,7 @@ def collect_views(sources: Sequence[RunDirectory], output: RunDirectory) -> None
     views = [other.views[tile] for tile, other in newer_maps.items()]
     status = last.status or next((m.status for m in newer_maps.values() if m.status), None)
     t = max(status.t if status else 0, *(v.t for v in (*views, *last.views.values())))
-    with closing(sqlite3.connect(output.get_database_path(TABLET_NAME))) as database, database:
+    with closing(sqlite3.connect(output.get_database_path(name))) as database, database:
         store = TabletStore(database)
         for view in views:
             store.append_view(t + _TIME_STEP_S, *view[2:])
@@ -96,21 +95,21 @@ def _merge_status(status: SwarmStatus, last: _Map, newer_maps: dict[int, _Map]) 
     )
 
 
-def _read_copied_map(source: RunDirectory, temporary_parent: Path) -> _Map:
+def _read_copied_map(source: RunDirectory, name: str, temporary_parent: Path) -> _Map:
     """Leave `source` unchanged: SQLite writes the index of a WAL even for a reader."""
     with tempfile.TemporaryDirectory(dir=temporary_parent) as path:
         copy = RunDirectory(path)
-        copy.get_node_directory(TABLET_NAME).mkdir(parents=True)
-        for file in source.get_node_directory(TABLET_NAME).glob(f"{DATABASE_NAME}*"):
-            shutil.copyfile(file, copy.get_node_directory(TABLET_NAME) / file.name)
-        return _read_map(copy)
+        copy.get_node_directory(name).mkdir(parents=True)
+        for file in source.get_node_directory(name).glob(f"{DATABASE_NAME}*"):
+            shutil.copyfile(file, copy.get_node_directory(name) / file.name)
+        return _read_map(copy, name)
 
 
-def _read_map(directory: RunDirectory) -> _Map:
-    if not directory.get_database_path(TABLET_NAME).exists():
+def _read_map(directory: RunDirectory, name: str) -> _Map:
+    if not directory.get_database_path(name).exists():
         return _Map({})
     try:
-        with closing(directory.open_database(TABLET_NAME)) as database:
+        with closing(directory.open_database(name)) as database:
             check_database(database)
             store = TabletStore(database)
             views = {view.tile: view for view in store.read_views()}

@@ -22,7 +22,8 @@ def list_fault_events(scenario: Scenario) -> list[FaultEvent]:
             events.append(FaultEvent(index, fault))
             continue
         generator = random.Random(f"{scenario.seed}/spread/{index}")
-        for _ in range(scenario.swarm.drones + 1 if fault.target == "all" else fault.count):
+        node_count = scenario.swarm.drones + len(scenario.all_tablets)
+        for _ in range(node_count if fault.target == "all" else fault.count):
             at_s = round(fault.at_s + generator.uniform(0, fault.spread_s), 3)
             events.append(FaultEvent(index, replace(fault, at_s=at_s, count=1)))
     return events

@@ -69,13 +69,19 @@ class FaultInjector:
         self._sequence = count()
         self._events = list_fault_events(mission.scenario)
         """Every `index` below is a position in this list."""
+        plan, tablets = mission.plan, mission.scenario.all_tablets
+        self._unstarted_ids: set[int] = set()
+        for node_id, tablet in zip(plan.tablet_ids, tablets, strict=True):
+            if tablet.start_s:
+                self._unstarted_ids.add(node_id)
+                self._down_ids.add(node_id)
+                self._schedule(tablet.start_s, partial(self._restart_node, node_id))
         for index, (_, fault) in enumerate(self._events):
             if fault.kind == "rollback":
                 snapshot_s = max(0, fault.at_s - fault.rollback_s)
                 self._schedule(snapshot_s, partial(self._take_snapshots, index))
             self._schedule(fault.at_s, partial(self._begin_fault, index))
-        plan = mission.plan
-        for node_id in (*plan.replica_ids, *plan.scout_ids) if plan.radio_time_s else ():
+        for node_id in plan.drone_ids if plan.radio_time_s else ():
             self._schedule(plan.get_radio_end_s(node_id), partial(self._shut_down_drone, node_id))
 
     @property
@@ -120,6 +126,8 @@ class FaultInjector:
     def list_candidates(self, fault: Fault) -> set[int]:
         """Return the nodes that `fault` could hit now, whatever its target."""
         candidates = set(self._mission.node_ids) - self._drawn_lost_ids
+        if fault.kind != "partition":
+            candidates -= self._unstarted_ids
         if fault.kind not in LINK_FAULT_KINDS:
             candidates -= self._down_ids
         if fault.kind == "pause":
@@ -236,6 +244,7 @@ class FaultInjector:
 
     def _restart_node(self, node_id: int) -> None:
         self._down_ids.discard(node_id)
+        self._unstarted_ids.discard(node_id)
         if node_id in self._local_ids and node_id not in self.lost_ids:
             self._driver.start_node(node_id)
 
@@ -245,7 +254,11 @@ class FaultInjector:
         directory = database_path.parent
         if kind != "crash":
             if node_id in self._mission.plan.tablet_ids:
-                save_lost_map(self._mission.directory, self._events[index].fault.at_s)
+                save_lost_map(
+                    self._mission.directory,
+                    self._mission.names[node_id],
+                    self._events[index].fault.at_s,
+                )
             _remove_directory(directory)
         if kind in ("wipe", "rollback"):
             directory.mkdir()

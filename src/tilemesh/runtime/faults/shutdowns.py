@@ -14,7 +14,5 @@ def has_landed_at_entrance(mission: Mission, node_id: int, t: float) -> bool:
     world = mission.world
     legs = read_legs(world, mission.directory, node_id, mission.names[node_id])
     motion = legs[-1] if legs else world.flight_plan.flights[node_id]
-    return (
-        motion.get_phase(t) is FlightPhase.LANDED
-        and math.dist(motion.get_position(t), mission.plan.entrance) <= _MAX_ENTRANCE_DISTANCE_M
-    )
+    distance_m = min(math.dist(motion.get_position(t), entrance) for entrance in world.entrances)
+    return motion.get_phase(t) is FlightPhase.LANDED and distance_m <= _MAX_ENTRANCE_DISTANCE_M

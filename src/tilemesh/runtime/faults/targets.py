@@ -5,7 +5,6 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.faults.events import FaultEvent
 from tilemesh.runtime.mission import Mission
 from tilemesh.scenario.schema import Fault, FaultTarget
@@ -32,6 +31,8 @@ def select_targets(
         return nodes
 
     nodes = rank_matches(fault.target)
+    if fault.tablet is not None:
+        nodes = [n for n in nodes if n == mission.plan.tablet_ids[fault.tablet]]
     if fault.floors is not None:
         nodes = [n for n in nodes if _get_floor(mission, n, fault.at_s) in fault.floors]
     if fault.fill_target is not None:
@@ -68,7 +69,7 @@ def _is_match(
 
 def _get_floor(mission: Mission, node_id: int, t: float) -> int:
     """Return the assigned floor, or the current one of a node that has none."""
-    if node_id == TABLET_ID or mission.scenario.swarm.is_exploring:
+    if node_id in mission.plan.tablet_ids or mission.scenario.swarm.is_exploring:
         return mission.plan.get_floor(mission.positions.get_position(node_id, t)[2])
     return mission.world.flight_plan.flights[node_id].floor
 

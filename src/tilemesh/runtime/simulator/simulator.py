@@ -16,7 +16,6 @@ from typing import Any, Final
 
 import msgspec
 
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.radio import RadioEvent
 from tilemesh.runtime.host import TELEMETRY_INTERVAL_S, NodeHost
 from tilemesh.runtime.mission import Mission
@@ -85,7 +84,8 @@ class Simulator:
             self._start_workers()
             start_wall_s = time.monotonic()
             for node_id in self.mission.node_ids:
-                self.start_node(node_id)
+                if not self.control.injector.is_down(node_id):
+                    self.start_node(node_id)
             end_reason = self._run_mission(start_wall_s)
             self._run_hosts(self.now, is_exchange=False, is_final=True)
             self._collect_reports()
@@ -170,10 +170,10 @@ class Simulator:
         warm_kernels(mission)
         period_s = 1 / mission.scenario.sensor.rate_hz
         drone_ids = sorted(
-            mission.node_ids[1:],
+            mission.plan.drone_ids,
             key=lambda n: (mission.plan.get_role(n), world.get_frame_time(n, 0) % period_s),
         )
-        for index, node_id in enumerate([TABLET_ID, *drone_ids]):
+        for index, node_id in enumerate([*mission.plan.tablet_ids, *drone_ids]):
             self._partition_indices[node_id] = index % worker_count
         for _ in range(worker_count):
             self._workers.append(Worker(self._local, self._workers))

@@ -43,12 +43,13 @@ def export_map(
     at_s: float | None = None,
     floor: int | None = None,
     spacing_m: float | None = None,
+    tablet: int | None = None,
 ) -> list[Path]:
     """Write the map that the tablet held at mission time `at_s` (default: the end).
 
     `floor` restricts the export to one floor. `spacing_m` divides triangles until no edge is
-    longer. Returns the paths written. Raises ValueError for bad input, and then
-    leaves existing files unchanged.
+    longer. `tablet` is a tablet's number, by default the lowest surviving one. Returns the paths
+    written. Raises ValueError for bad input, and then leaves existing files unchanged.
     """
     output_path = Path(output_path)
     if output_path.suffix.lower() not in _WRITERS:
@@ -56,7 +57,7 @@ def export_map(
             f"output {output_path.name!r} must have one of the extensions {', '.join(_WRITERS)}"
         )
     check_spacing_applies(output_path.suffix.lower(), spacing_m)
-    content = ExportContent(*_read_map(Path(run_directory), at_s), floor, spacing_m)
+    content = ExportContent(*_read_map(Path(run_directory), at_s, tablet), floor, spacing_m)
     if content.may_lack_markers:
         _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
     _log_record_warnings(output_path, content.snapshot)
@@ -72,14 +73,18 @@ def export_map(
 
 
 def export_picture(
-    run_directory: Path, output_path: Path, camera: Camera, at_s: float | None = None
+    run_directory: Path,
+    output_path: Path,
+    camera: Camera,
+    at_s: float | None = None,
+    tablet: int | None = None,
 ) -> None:
     """Write what `camera` sees of the map at mission time `at_s`; raises as `export_map` does."""
     if output_path.suffix.lower() not in _PICTURE_EXTENSIONS:
         raise ValueError(
             f"output {output_path.name!r} must end in one of {', '.join(_PICTURE_EXTENSIONS)}"
         )
-    tablet_map, snapshot = _read_map(run_directory, at_s)
+    tablet_map, snapshot = _read_map(run_directory, at_s, tablet)
     _log_record_warnings(output_path, snapshot)
     pixels = tablet_map.render_picture(snapshot, camera)
     if (pixels == BACKGROUND_COLOR).all():
@@ -132,10 +137,12 @@ def _log_record_warnings(output_path: Path, snapshot: Snapshot) -> None:
         _logger.warning("%s: %s", output_path, warning)
 
 
-def _read_map(run_directory: Path, at_s: float | None) -> tuple[TabletMap, Snapshot]:
+def _read_map(
+    run_directory: Path, at_s: float | None, tablet: int | None
+) -> tuple[TabletMap, Snapshot]:
     if at_s is not None and not at_s >= 0:
         raise ValueError(f"at_s must be 0 or greater, got {at_s}")
-    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    tablet_map = TabletMap(find_tablet_directory(run_directory, tablet))
     with closing(tablet_map.archive) as archive:
         return tablet_map, archive.read_snapshot(math.inf if at_s is None else at_s)
 

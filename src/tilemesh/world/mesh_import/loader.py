@@ -12,6 +12,7 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.protocol.geometry import Vector
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection, SwarmSection
 from tilemesh.world.arrays import FloatArray, convert_to_vector
@@ -86,9 +87,22 @@ def load_mesh_building(
     return replace(
         building,
         entrance=convert_to_vector(entrance),
+        extra_entrances=_convert_extra_entrances(section, building, space, offset),
         notes=(*building.notes, *_describe_space(section, survey, space)),
         warnings=(*building.warnings, *omissions, *_describe_omitted_decks(building, survey)),
     )
+
+
+def _convert_extra_entrances(
+    section: BuildingSection, building: Building, space: MainSpace, offset: FloatArray
+) -> tuple[Vector, ...]:
+    points, (low, high) = np.reshape(section.extra_entrances, (-1, 3)) - offset, building.bounds
+    is_inside = ((low <= points) & (points <= high)).all(axis=1)
+    for index in np.flatnonzero(~(is_inside & space.find_reachable(points)))[:1]:
+        cause = "has no path to entrance 0" if is_inside[index] else "is outside building.bounds"
+        point = list(section.extra_entrances[index])
+        raise ScenarioError(f"building.extra_entrances[{index}] = {point} {cause}")
+    return tuple(map(convert_to_vector, points))
 
 
 def convert_to_world(section: BuildingSection, file: MeshFile) -> Building:

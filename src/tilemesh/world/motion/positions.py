@@ -6,7 +6,6 @@ from typing import Protocol
 import numpy as np
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.motion.flight import KEYFRAME_COLUMNS, X, interpolate_positions
 from tilemesh.world.motion.steering import LEG_KEYFRAME_COUNT, Leg, interpolate_keyframes
@@ -29,7 +28,10 @@ class SwarmPositions:
 
     def __init__(self, world: World) -> None:
         self._flight_plan = world.flight_plan
-        launch_positions = world.flight_plan.get_positions(0.0)
+        plan = world.create_mission_plan(b"")
+        self._tablet_positions = dict(zip(plan.tablet_ids, world.tablet_positions, strict=True))
+        self._further_positions = np.reshape(world.tablet_positions[1:], (-1, 3))
+        launch_positions = self._get_planned_positions(0.0)
         node_count = len(launch_positions)
         self.steered_ids = frozenset(filter(world.is_steered, range(node_count)))
         self._autopilot_ids = sorted(world.flight_plan.flights.keys() - self.steered_ids)
@@ -50,8 +52,8 @@ class SwarmPositions:
         self._first_rows[node_id], self.collisions_s[node_id] = row, leg.collision_s
 
     def get_position(self, node_id: int, t: float) -> Vector:
-        if node_id == TABLET_ID:
-            return self._flight_plan.stations[TABLET_ID].position
+        if node_id in self._tablet_positions:
+            return self._tablet_positions[node_id]
         if node_id not in self.steered_ids:
             return self._flight_plan.flights[node_id].get_position(t)
         row = self._first_rows.item(node_id)
@@ -59,7 +61,7 @@ class SwarmPositions:
 
     def get_positions(self, t: float) -> FloatArray:
         if not self.steered_ids:
-            return self._flight_plan.get_positions(t)
+            return self._get_planned_positions(t)
         positions = interpolate_positions(
             self._keyframes, self._first_rows, self._row_counts, self._periods_s, float(t)
         )
@@ -67,6 +69,9 @@ class SwarmPositions:
             planned_positions = self._flight_plan.get_positions(t)
             positions[self._autopilot_ids] = planned_positions[self._autopilot_ids]
         return positions
+
+    def _get_planned_positions(self, t: float) -> FloatArray:
+        return np.concatenate((self._flight_plan.get_positions(t), self._further_positions))
 
 
 def _allocate_shared_array(*shape: int) -> FloatArray:

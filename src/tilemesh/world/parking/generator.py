@@ -1,7 +1,7 @@
 """Generates a damaged parking structure from a seed.
 
 Floor boundary planes are at multiples of `floor_height_m`, with slabs centred on them. The ground
-slab, the roof and the outer walls are closed except for the entrance, and their inner faces lie
+slab, the roof and the outer walls are closed except for the entrances, and their inner faces lie
 inside the bounds. Stairwells are undamaged, so every floor is reachable.
 """
 
@@ -93,6 +93,10 @@ def generate_parking(
         floor_levels_m=levels,
         entrance=orient_point(layout.entrance.center[0], 1.25, 1.25 * layout.vertical_scale),
         generated=True,
+        extra_entrances=tuple(
+            orient_point(*area.center, 1.25 * layout.vertical_scale)
+            for area in layout.extra_entrances
+        ),
         holes=tuple(
             SlabHole(orient_point(x0, y0, 0)[:2], orient_point(x1, y1, 0)[:2], levels[floor])
             for floor, (x0, y0, x1, y1) in holes

@@ -1,8 +1,9 @@
 """The floor plan that all floors of a generated parking structure share.
 
 The plan's x axis is the building's longer side. The entrance is in the middle of the wall at
-y = 0, and stairwells and the ramp adjoin that wall or the opposite one. Every gap between
-two of these parts, or between one and a wall, is either closed or wide enough to fly through.
+y = 0, and stairwells and the ramp adjoin that wall or the opposite one. Further entrances are in
+the opposite wall, and then in those at the low and the high x. Every gap between two of these
+parts, or between one and a wall, is either closed or wide enough to fly through.
 """
 
 from dataclasses import dataclass
@@ -75,6 +76,7 @@ class Layout:
     panels: tuple[Rectangle, ...]
     """The part of each bay of a slab that can collapse."""
     stalls: tuple[Rectangle, ...]
+    extra_entrances: tuple[Rectangle, ...] = ()
 
     @property
     def vertical_scale(self) -> float:
@@ -94,6 +96,9 @@ def plan_layout(section: BuildingSection) -> Layout:
     if ramp:
         solids.append(ramp)
         reserved.append(ramp.expand(_APRON_M, 0))
+    extra_entrances = _place_extra_entrances(section, outline, reserved)
+    solids += extra_entrances
+    reserved += extra_entrances
     x_lines, y_lines = _compute_bay_lines(width_m), _compute_bay_lines(depth_m)
     bays = [
         Rectangle(x0, y0, x1, y1) for y0, y1 in pairwise(y_lines) for x0, x1 in pairwise(x_lines)
@@ -116,6 +121,7 @@ def plan_layout(section: BuildingSection) -> Layout:
         columns=tuple(column for column in columns if is_clear(column.expand(1, 1), solids)),
         panels=tuple(panel for panel in panels if panel),
         stalls=tuple(stall for stall in stalls if is_clear(stall, reserved)),
+        extra_entrances=tuple(extra_entrances),
     )
 
 
@@ -158,6 +164,32 @@ def _place_stairwells(
         blocked = stairwells[-1].reserved_area.expand(_APRON_M, 0)
         candidates = [item for item in candidates if not item.footprint.overlaps(blocked)]
     return stairwells
+
+
+def _place_extra_entrances(
+    section: BuildingSection, outline: Rectangle, reserved: list[Rectangle]
+) -> list[Rectangle]:
+    """Take the free position nearest to the middle of each wall, and skip a wall that has none."""
+    size_m, entrances = _ENTRANCE_WIDTH_M, list[Rectangle]()
+
+    def list_starts(length_m: float) -> list[float]:
+        starts = np.arange(2 * WALL_M, length_m - size_m - WALL_M, 2 * WALL_M).tolist()
+        return sorted(starts, key=lambda start: abs(2 * start + size_m - length_m))
+
+    far_x, far_y = outline.x1 - size_m, outline.y1 - size_m
+    for corners in (
+        [(x, far_y) for x in list_starts(outline.x1)],
+        [(0, y) for y in list_starts(outline.y1)],
+        [(far_x, y) for y in list_starts(outline.y1)],
+    ):
+        areas = (Rectangle(x, y, x + size_m, y + size_m) for x, y in corners)
+        entrances += [area for area in areas if is_clear(area, reserved + entrances)][:1]
+    if len(entrances) < section.entrances - 1:
+        raise ScenarioError(
+            f"building.entrances = {section.entrances}: only {len(entrances) + 1} fit in "
+            f"{section.width_m:g} x {section.depth_m:g} m"
+        )
+    return entrances[: section.entrances - 1]
 
 
 def _place_ramp(

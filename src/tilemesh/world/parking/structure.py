@@ -63,13 +63,22 @@ def add_walls(builder: MeshBuilder, layout: Layout, floor: int) -> None:
     colors = [_CONCRETE, _FLOOR_CODE_COLORS[floor % len(_FLOOR_CODE_COLORS)], _CONCRETE]
     outline, entrance = layout.outline, layout.entrance
     front = outline._replace(y1=WALL_M)
-    walls = [
+    walls, doors = list[Rectangle](), []
+    for wall in (
         outline._replace(y0=outline.y1 - WALL_M),
         outline._replace(x1=WALL_M),
         outline._replace(x0=outline.x1 - WALL_M),
-        *layout.columns,
-    ]
-    doors = []
+    ):
+        area = next((item for item in layout.extra_entrances if item.overlaps(wall)), None)
+        if floor or area is None:
+            walls.append(wall)
+        elif wall.width > wall.depth:
+            walls += [wall._replace(x1=area.x0), wall._replace(x0=area.x1)]
+            doors.append(wall._replace(x0=area.x0, x1=area.x1))
+        else:
+            walls += [wall._replace(y1=area.y0), wall._replace(y0=area.y1)]
+            doors.append(wall._replace(y0=area.y0, y1=area.y1))
+    walls += layout.columns
     if floor == 0:
         walls += [front._replace(x1=entrance.x0), front._replace(x0=entrance.x1)]
         doors.append(entrance._replace(y1=WALL_M))
