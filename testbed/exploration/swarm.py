@@ -36,10 +36,14 @@ class Node:
         self.is_relay = swarm.plan.get_role(node_id) != "scout"
         self.neighbours, self.attached_ids, self.captures = [], [], []
         self.routed_ids, self.is_search_blocked = set(), False
+        self.start_navigation()
+
+    def start_navigation(self):
+        """Called again, this is a restart that takes no time."""
         self.navigation = Navigation(
             SimpleNamespace(
-                node_id=node_id,
-                plan=swarm.plan,
+                node_id=self.node_id,
+                plan=self.swarm.plan,
                 platform=self,
                 mesh=self,
                 reporter=self,

@@ -13,8 +13,11 @@ from tilemesh.exploration.arrays import Index
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Integers
 
-FREE: Final = 0
-OCCUPIED: Final = 1
+OCCUPIED: Final = 0
+FREE: Final = 1
+CROSSED: Final = -1
+"""The free voxels, and those that rays without a reading have probably passed: they need no
+further view, but may hold a dark surface. In a window with only two masks, this is `FREE`."""
 THIN: Final = 1
 """A label of a block: it holds an object that a frame can miss."""
 OUTDOORS: Final = 2
@@ -125,17 +128,17 @@ def find_narrow_vertices(window: Integers, x: int, y: int, z: int) -> int:
 
 @compile_kernel
 def find_frontier_voxels(window: Integers, x: int, y: int, z: int) -> int:
-    """Return the unknown voxels of a block that touch a free voxel and no occupied one."""
+    """Return the unknown voxels of a block that touch a crossed voxel and no occupied one."""
     slot = get_slot(x, y, z)
-    free = window[slot, FREE]
-    frontier = int(~(free | window[slot, OCCUPIED]))
+    crossed = window[slot, CROSSED]
+    frontier = int(~(crossed | window[slot, OCCUPIED]))
     if frontier:
         frontier &= (
-            shift_up(free, window[get_slot(x - 1, y, z), FREE], 0)
-            | shift_down(free, window[get_slot(x + 1, y, z), FREE], 0)
-            | shift_up(free, window[get_slot(x, y - 1, z), FREE], 1)
-            | shift_down(free, window[get_slot(x, y + 1, z), FREE], 1)
-            | shift_up(free, window[get_slot(x, y, z - 1), FREE], 2)
-            | shift_down(free, window[get_slot(x, y, z + 1), FREE], 2)
+            shift_up(crossed, window[get_slot(x - 1, y, z), CROSSED], 0)
+            | shift_down(crossed, window[get_slot(x + 1, y, z), CROSSED], 0)
+            | shift_up(crossed, window[get_slot(x, y - 1, z), CROSSED], 1)
+            | shift_down(crossed, window[get_slot(x, y + 1, z), CROSSED], 1)
+            | shift_up(crossed, window[get_slot(x, y, z - 1), CROSSED], 2)
+            | shift_down(crossed, window[get_slot(x, y, z + 1), CROSSED], 2)
         )
     return frontier & ~find_narrow_vertices(window, x, y, z) if frontier else 0

@@ -76,6 +76,8 @@ class Navigator:
         """Whether a scout is still on other scouts' floors, where its frames are no coverage."""
         self._pilot = None if is_landed else self._create_pilot()
         self._trail = Trail(plan.entrance, charge)
+        if self._pilot:
+            self._pilot.has_clear_start = has_awaited_launch or self._trail.is_at_start(position)
         self._search = ContactSearch(plan, self._trail, generator, now)
         self._map_return, self._shift_count = MapReturn(), 0
         self._station: Vector | None = None
@@ -180,6 +182,7 @@ class Navigator:
         if has_shifted:  # The voxels and the waypoint are in the coordinates from before.
             self._pilot, self._approach, self._waypoint = None, None, position
             self._pilot = self._create_pilot()
+            self._pilot.has_clear_start = False
         elif was_verified and not is_verified:
             self._pilot.stop_mapping()
         elif is_verified and not was_verified and not self.is_in_transit:

@@ -11,8 +11,8 @@ import numpy as np
 
 from tilemesh.exploration.arrays import Flags, Index, Mask
 from tilemesh.exploration.blocks import (
+    CROSSED,
     FACADE,
-    FREE,
     OCCUPIED,
     OUTDOORS,
     WINDOW_SHAPE,
@@ -105,7 +105,7 @@ def _measure_columns(window: Integers, center: Index) -> Records:
             column.x, column.y, column.top, column.bottom = x, y, _NO_SURFACE, _INDOORS
             for z in range(center[2] - WINDOW_SHAPE[2] // 2 + 1, center[2] + WINDOW_SHAPE[2] // 2):
                 free, occupied = (
-                    window[get_slot(x, y, z), FREE],
+                    window[get_slot(x, y, z), CROSSED],
                     window[get_slot(x, y, z), OCCUPIED],
                 )
                 if occupied and count_bits(occupied) >= _MIN_SURFACE_VOXELS:

@@ -19,7 +19,7 @@ from tilemesh.exploration.reachability import (
 from tilemesh.exploration.sector_summary import summarize_sectors
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import get_sector
-from tilemesh.exploration.voxel_map import MAP_BYTES, MAX_RANGE, VoxelMap
+from tilemesh.exploration.voxel_map import MAX_RANGE, VoxelMap, count_map_bytes
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
@@ -53,7 +53,9 @@ _VIEW_WEIGHTS: Final = targets.ViewWeights()
 
 def estimate_pilot_bytes(table: SectorTable) -> int:
     """Return the size of the voxel map, the cost field and a path."""
-    return MAP_BYTES + 4 * count_zones(table.grid, table.flags) + 40_000
+    return (
+        count_map_bytes(table.grid.mask_count) + 4 * count_zones(table.grid, table.flags) + 40_000
+    )
 
 
 class Pilot:
@@ -68,10 +70,12 @@ class Pilot:
         self._random, self._charge, self._is_mapping = generator, charge, False
         # Each drone has its own lattice, so a gap that is too narrow in one is open in another.
         x, y, z = (o - generator.random() * self.grid.voxel_m for o in self.grid.origin_m)
-        self.voxels = VoxelMap((x, y, z), self.grid.voxel_m, charge)
+        self.voxels = VoxelMap((x, y, z), self.grid.voxel_m, charge, self.grid.mask_count)
         self._outdoors = Outdoors(self.grid, self.voxels.convert_to_voxels(entrance), charge)
         self._turned_rad = 0.0
         """The sum of the frames' fields of view. Less than a full turn can hide the outdoors."""
+        self.has_clear_start = True
+        """False from a start in flight until the first path: surface may be just out of view."""
         self._salt = generator.getrandbits(20)
         self._path: Path | None = None
         self._caution_s = self._plan_s = self._unenclosed_s = self._field_s = -math.inf
@@ -222,12 +226,15 @@ class Pilot:
     def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
         voxels, grid, flags = self.voxels, self.grid, self._table.flags
         tree = build_tree(voxels.window, voxels.point, grid.extent)
-        if len(tree) < _MIN_TREE_SIZE and now > self._unenclosed_s + _ENCLOSED_TIMEOUT_S:
-            voxels.assume_free_surroundings()
+        is_enclosed = len(tree) < _MIN_TREE_SIZE and now > self._unenclosed_s + _ENCLOSED_TIMEOUT_S
+        if is_enclosed and (self.has_clear_start or self._turned_rad > math.tau):
+            voxels.assume_free_surroundings(keeps_occupied=not self.has_clear_start)
+            if not self.has_clear_start:
+                self.has_clear_start, self._unenclosed_s = True, now
             tree = build_tree(voxels.window, voxels.point, grid.extent)
         if len(tree) < _MIN_TREE_SIZE:
             return None
-        self._unenclosed_s = now
+        self.has_clear_start, self._unenclosed_s = True, now
         seen_octants = flags.astype(np.uint8)
         self._charge(len(flags) + NODE_OPERATIONS * len(tree))
         if self._turned_rad > 0.99 * math.tau:

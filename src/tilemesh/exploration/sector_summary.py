@@ -6,7 +6,7 @@ import numpy as np
 
 from tilemesh.exploration.arrays import Flags, Index
 from tilemesh.exploration.blocks import (
-    FREE,
+    CROSSED,
     OCCUPIED,
     OUTDOORS,
     REACH,
@@ -80,12 +80,12 @@ def _measure_box(window: Integers, labels: Bytes, start: Index, stop: Index) -> 
                 if frontier_count > _MAX_MINOR_FRONTIER_VOXELS:
                     break
                 slot, box = get_slot(x, y, z), get_box_mask(x, y, z, start, stop)
-                count = count_bits((window[slot, FREE] | window[slot, OCCUPIED]) & box)
+                count = count_bits((window[slot, CROSSED] | window[slot, OCCUPIED]) & box)
                 frontier = count_bits(find_frontier_voxels(window, x, y, z) & box)
                 if labels[slot] & OUTDOORS:
                     outdoor_frontier_count += frontier
                 else:
-                    indoor_count += count_bits(window[slot, FREE] & box)
+                    indoor_count += count_bits(window[slot, CROSSED] & box)
                     frontier_count += frontier
                 has_surface |= window[slot, OCCUPIED] & box != 0
                 known_count, block_count = known_count + count, block_count + 1
@@ -124,8 +124,8 @@ def _classify_face(window: Integers, labels: Bytes, start: Index, stop: Index, a
                 x, y, z = (i, j, k) if axis == 0 else (k, i, j) if axis == 1 else (j, k, i)
                 slot, box = get_slot(x, y, z), get_box_mask(x, y, z, start, stop)
                 outdoors = box if labels[slot] & OUTDOORS else 0
-                free |= window[slot, FREE] & box
-                not_free |= ~window[slot, FREE] & box | outdoors
+                free |= window[slot, CROSSED] & box
+                not_free |= ~window[slot, CROSSED] & box | outdoors
                 occupied |= window[slot, OCCUPIED] & box | outdoors
             blocked = _project_block(occupied, axis)
             open_count -= count_bits(_project_block(not_free, axis))

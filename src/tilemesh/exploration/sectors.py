@@ -75,6 +75,8 @@ class SectorGrid(NamedTuple):
     roof_layer: int
     """The first layer that is probably above the building, or the layer count."""
     entrance_layer: int
+    mask_count: int
+    """Per block of a voxel map; see `blocks.CROSSED`."""
 
     @property
     def sector_count(self) -> int:
@@ -142,6 +144,7 @@ def create_sector_grid(plan: MissionPlan) -> SectorGrid:
         layers_by_z=np.repeat(np.arange(len(heights), dtype=np.int16), heights),
         roof_layer=edges.index(roof) if roof in levels else len(heights),
         entrance_layer=bisect.bisect(edges[1:-1], (plan.entrance[2] - bottom_m) / voxel_m),
+        mask_count=3 if plan.navigation.far_reading == "none" else 2,
     )
 
 

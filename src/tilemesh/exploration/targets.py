@@ -7,7 +7,7 @@ import numpy as np
 
 from tilemesh.exploration.arrays import Doubles, Flags, Index
 from tilemesh.exploration.blocks import (
-    FREE,
+    CROSSED,
     OCCUPIED,
     OUTDOORS,
     get_bit,
@@ -94,11 +94,11 @@ def _sees_unknown_space(window: Integers, node: Record) -> bool:
             x, y = math.floor(node.x + distance * dx), math.floor(node.y + distance * dy)
             if has_state(window, OCCUPIED, x, y, node.z):
                 break
-            if has_state(window, FREE, x, y, node.z):
+            if has_state(window, CROSSED, x, y, node.z):
                 unknown_count = 0
                 continue
             for z in (node.z - 2, node.z + 1):
-                if has_state(window, FREE, x, y, z) or has_state(window, OCCUPIED, x, y, z):
+                if has_state(window, CROSSED, x, y, z) or has_state(window, OCCUPIED, x, y, z):
                     unknown_count = -1
             unknown_count += 1
             if unknown_count == _PROBE_DEPTH:
@@ -192,10 +192,10 @@ def _measure_gain(
             z = math.floor(node.z + distance * rays[ray, 2])
             slot, bit = get_slot(x >> 2, y >> 2, z >> 2), get_bit(x, y, z)
             step_count += 1
-            if window[slot, FREE] & bit:
+            if window[slot, CROSSED] & bit:
                 if unknown_count:
                     break
-                distance += 2.0 if window[slot, FREE] == -1 else 1.0
+                distance += 2.0 if window[slot, CROSSED] == -1 else 1.0
                 continue
             if window[slot, OCCUPIED] & bit or not (
                 0 <= x < width and 0 <= y < depth and 0 < z < height

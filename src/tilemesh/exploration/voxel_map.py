@@ -9,9 +9,11 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.exploration import far_readings
 from tilemesh.exploration.arrays import Doubles, Mask
 from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
+    CROSSED,
     FREE,
     OCCUPIED,
     THIN,
@@ -26,7 +28,6 @@ from tilemesh.model.verification.thin_support import count_thin_support
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 
-MAP_BYTES: Final = 18 * BLOCK_COUNT
 MAX_RANGE: Final = 44.0
 _NEAR_RANGE: Final = 14.0
 _STEEP_SLOPE: Final = 0.4
@@ -49,9 +50,16 @@ _BLOCK_OPERATIONS: Final = 25
 _VOXEL_OPERATIONS: Final = 22
 
 
+def count_map_bytes(mask_count: int) -> int:
+    return (8 * mask_count + 2) * BLOCK_COUNT
+
+
 class VoxelMap:
-    def __init__(self, origin_m: Vector, voxel_m: float, charge: ChargeOperations) -> None:
-        self.window = np.zeros((BLOCK_COUNT, 2), np.int64)
+    def __init__(
+        self, origin_m: Vector, voxel_m: float, charge: ChargeOperations, mask_count: int = 2
+    ) -> None:
+        """A `mask_count` of 3 is for a sensor that reads 0 beyond its range; see `CROSSED`."""
+        self.window = np.zeros((BLOCK_COUNT, mask_count), np.int64)
         self.visit_counts = np.zeros(BLOCK_COUNT, np.uint8)
         """Per block, the frames that were taken in it or in an adjacent block."""
         self.labels = np.zeros(BLOCK_COUNT, np.uint8)
@@ -78,8 +86,13 @@ class VoxelMap:
         is_thin = (support >= _MIN_THIN_SUPPORT) & (depth < _MAX_THIN_WIDTH * frame.intrinsics[0])
         self.has_seen_thin_object = bool(is_thin.any())
         camera = np.ascontiguousarray(frame.rotation), np.array(frame.intrinsics, np.float32)
-        eroded_depth = _erode_depth(depth)
-        free_depths = np.array([eroded_depth, _erode_depth(eroded_depth)])
+        images = [depth]
+        if self.window.shape[1] > 2:
+            gap_depths = far_readings.infer_gap_depths(frame) / np.float32(self._voxel_m)
+            images = list(np.ascontiguousarray(np.where(depth > 0, depth, gap_depths)))
+            self._charge(far_readings.PIXEL_OPERATIONS * depth.size)
+        eroded_depths = map(_erode_depth, images)
+        free_depths = np.array([(eroded, _erode_depth(eroded)) for eroded in eroded_depths])
         free_depths *= 1 - _DEPTH_MARGIN
         free_depths -= 0.5
         max_range = min(frame.range_m / self._voxel_m, MAX_RANGE)
@@ -90,15 +103,15 @@ class VoxelMap:
         _count_visit(self.visit_counts, self.point)
         self._charge(operation_count + _PIXEL_OPERATIONS * depth.size)
 
-    def assume_free_surroundings(self) -> None:
+    def assume_free_surroundings(self, keeps_occupied: bool = False) -> None:
         """Mark as free the drone's own voxels, and the unknown ones between them and its view."""
         center = [round(coordinate) for coordinate in self.point]
         for i, j, k in np.ndindex(4, 4, 2):
             x, y, z = center[0] + i - 2, center[1] + j - 2, center[2] + k - 1
             masks, bit = self.window[get_slot(x >> 2, y >> 2, z >> 2)], get_bit(x, y, z)
-            if 0 < i < 3 and 0 < j < 3:
+            if 0 < i < 3 and 0 < j < 3 and not keeps_occupied:
                 masks[OCCUPIED] &= ~bit
-            masks[FREE] |= bit & ~masks[OCCUPIED]
+            masks[FREE:] |= bit & ~masks[OCCUPIED]
 
     def forget_distant_voxels(self) -> None:
         """Make all blocks unknown except those next to the drone."""
@@ -111,7 +124,7 @@ class VoxelMap:
             old, new = math.floor(self.point[axis]) >> 2, math.floor(point[axis]) >> 2
             for block in range(new, old, 1 if old > new else -1)[:size]:
                 layer = (block + size // 2) % size
-                self.window.reshape(*WINDOW_SHAPE, 2).swapaxes(0, axis)[layer] = 0
+                self.window.reshape(*WINDOW_SHAPE, -1).swapaxes(0, axis)[layer] = 0
                 for blocks in (self.visit_counts, self.labels):
                     blocks.reshape(WINDOW_SHAPE).swapaxes(0, axis)[layer] = 0
         self.point = point
@@ -200,13 +213,16 @@ def _mark_free(
 ) -> int:
     """Project the blocks that are not yet free into the image; return the operation count.
 
-    An unknown voxel becomes free if its centre is in front of `free_depths`, whose second image has
-    a wider margin in pixels, for near and steep voxels. An occupied one must be near, and wholly in
-    front of the unfiltered `depth`, since a thin object falls between distant pixels.
+    An unknown voxel becomes free if its centre is in front of `free_depths[0]`, whose second image
+    has a wider margin in pixels, for near and steep voxels. An occupied one must be near, and
+    wholly in front of the unfiltered `depth`, since a thin object falls between distant pixels.
+    `free_depths[1]`, if there is one, gives the crossed voxels.
     """
     height, width = depth.shape
     fx, fy, cx, cy = intrinsics[0], intrinsics[1], intrinsics[2], intrinsics[3]
     slope_x, slope_y = (max(cx, width - cx) + 1) / fx, (max(cy, height - cy) + 1) / fy
+    free_limits, crossed_limits = free_depths[0], free_depths[-1]
+    has_crossed_mask = len(free_depths) > 1
     offsets = np.empty((3, 64), np.float32)
     for bit in range(64):
         offset = _rotate_to_camera(rotation, bit % 4 - 1.5, bit // 4 % 4 - 1.5, bit // 16 - 1.5)
@@ -249,7 +265,7 @@ def _mark_free(
                     is_visible &= (-half <= column) & (column <= last_column)
                     depths[bit] = w if is_visible else np.float32(np.inf)
                     rows[bit], columns[bit] = (row, column) if is_visible else (half, half)
-                visible, occupied = 0, window[slot, OCCUPIED]
+                visible, crossed, occupied = 0, 0, window[slot, OCCUPIED]
                 for bit in range(64):
                     is_steep = abs(rows[bit] - cy) > _STEEP_SLOPE * fy
                     pixel = (
@@ -257,7 +273,9 @@ def _mark_free(
                         np.uint32(rows[bit] + half),
                         np.uint32(columns[bit] + half),
                     )
-                    visible |= int(depths[bit] < free_depths[pixel]) << bit
+                    visible |= int(depths[bit] < free_limits[pixel]) << bit
+                    if has_crossed_mask:
+                        crossed |= int(depths[bit] < crossed_limits[pixel]) << bit
                 clearing_range = _THIN_CLEARING_RANGE if labels[slot] & THIN else _NEAR_RANGE
                 doubtful = visible & occupied if forward < clearing_range else 0
                 while doubtful:
@@ -266,6 +284,7 @@ def _mark_free(
                     least = _find_min_depth(depth, rows[bit], columns[bit], 0.6 * fx / depths[bit])
                     occupied ^= int(depths[bit] < least * (1 - _DEPTH_MARGIN) - 1) << bit
                 window[slot, FREE] |= visible & ~occupied
+                window[slot, CROSSED] |= (visible | crossed) & ~occupied
                 window[slot, OCCUPIED] = occupied
                 operation_count += 64 * _VOXEL_OPERATIONS
     return operation_count
@@ -300,4 +319,5 @@ def _mark_occupied(
                 slot, bit = get_slot(x >> 2, y >> 2, z >> 2), get_bit(x, y, z)
                 window[slot, OCCUPIED] |= bit
                 window[slot, FREE] &= ~bit
+                window[slot, CROSSED] &= ~bit
                 labels[slot] |= THIN * is_thin[row, column]

@@ -6,6 +6,7 @@ import random
 import numpy as np
 
 from tilemesh.exploration import goals
+from tilemesh.exploration.far_readings import infer_gap_depths
 from tilemesh.exploration.floor_survey import FloorSurvey
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
@@ -59,3 +60,4 @@ def load_exploration_kernels() -> None:
         images = np.full((6, 8), depth_m, np.float32), np.zeros((6, 8, 3), np.uint8)
         pilot.steer(math.inf, SensorFrame(*images, *pose, (4, 4, 3.5, 2.5), 6), select_target)
         pilot.voxels.forget_distant_voxels()
+    infer_gap_depths(SensorFrame(*images, *pose, (4, 4, 3.5, 2.5), 6))
