@@ -67,6 +67,13 @@ class NavigationSpec(msgspec.Struct, frozen=True):
     far_reading: FarReading = "free"
 
 
+class Sortie(msgspec.Struct, frozen=True):
+    """One launch of drones into a site's map."""
+
+    number: int = 0
+    """From 1 on, the site may have a map before this sortie's first write."""
+
+
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Read-only mission parameters, identical on all nodes."""
 
@@ -110,6 +117,7 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """This long after its launch, a drone stops. With a limit, the tablets archive the logs."""
     tablet_positions: tuple[Vector, ...] = ()
     """By tablet number. Empty for a single tablet at `entrance`."""
+    sortie: Sortie = Sortie()
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""
