@@ -4,7 +4,6 @@ Nodes interact only through it, so the interval is their lookahead. It reads no 
 """
 
 import hashlib
-import math
 from collections import defaultdict, deque
 from collections.abc import Iterable
 from typing import Any, Final
@@ -42,6 +41,12 @@ from tilemesh.world.radio.links import Links
 from tilemesh.world.radio.transceiver import state as transceiver
 from tilemesh.world.radio.transceiver.firmware import queue_frame, reset_peer, run_transceiver
 from tilemesh.world.radio.transceiver.state import RECEPTION, Transceivers, Tuning
+from tilemesh.world.radio.wake_times import (
+    create_wake_times,
+    find_earliest_node,
+    get_wake_time,
+    set_wake_time,
+)
 
 RATE_WINDOW_S: Final = 5.0
 _BUSIEST_SENDER_COUNT: Final = 8
@@ -69,7 +74,7 @@ class Air:
             stay_probability=1 - 1 / radio.burst_frames,
             links=links.arrays,
             radios=np.zeros(count, physics.RADIO),
-            wakes_s=np.full(count, math.inf),
+            wakes_s=create_wake_times(count),
             outgoing=np.zeros((count, _OUTGOING_COUNT), physics.SIGNAL),
             arrivals=np.zeros((count, arrival_count), physics.SIGNAL),
             carriers=np.zeros((channel_count, count * 2 * arrival_count), physics.CARRIER),
@@ -215,15 +220,13 @@ def _run_interval(
         else:
             state.held_count = max(0, state.held_count - slot.peer)
         if command.kind != _RELEASE and not (state.sensing_slot or state.awaited_peer):
-            state.timer_s = wakes_s[node] = now
+            state.timer_s = now
+            set_wake_time(wakes_s, node, now)
     while True:
-        node = 0
-        for other in range(1, len(wakes_s)):
-            if wakes_s[other] < wakes_s[node]:
-                node = other
-        now = wakes_s[node]
+        node = find_earliest_node(wakes_s)
+        now = get_wake_time(wakes_s, node)
         if now >= until_s:
             return int(units.event_count[0])
         end_frame(channel, node, now)
         timer_s = run_transceiver(channel, units, node, now)
-        wakes_s[node] = min(timer_s, get_next_frame_time(channel, node))
+        set_wake_time(wakes_s, node, min(timer_s, get_next_frame_time(channel, node)))

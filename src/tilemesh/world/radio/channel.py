@@ -24,6 +24,7 @@ from tilemesh.protocol.radio import EVERY_NODE, TURNAROUND_S, TrafficClass
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.radio.links import CAPTURE_RATIO, OUT_OF_RANGE, LinkArrays, get_link
 from tilemesh.world.radio.site import mix_bits
+from tilemesh.world.radio.wake_times import get_wake_time, set_wake_time
 
 MAX_BACKLOG_FRAMES: Final = 8
 SIGNAL_NOISE_M: Final = 3.0
@@ -86,7 +87,7 @@ class Channel(NamedTuple):
     links: LinkArrays
     radios: Records
     wakes_s: FloatArray
-    """No later than each radio's next event."""
+    """No later than each radio's next event; see `wake_times`."""
     outgoing: Records
     """Rings of the signals that each radio is committed to send."""
     arrivals: Records
@@ -215,7 +216,8 @@ def end_frame(channel: Channel, node: int, now: float) -> None:
 def power_off(channel: Channel, node: int, now: float) -> None:
     """Cut the radio's frame short, so that nobody receives it."""
     radio = channel.radios[node]
-    radio.is_on, channel.wakes_s[node] = False, math.inf
+    radio.is_on = False
+    set_wake_time(channel.wakes_s, node, math.inf)
     for index in range(channel.carrier_counts[radio.channel]):
         carrier = channel.carriers[radio.channel, index]
         if carrier.sender == node:
@@ -263,7 +265,7 @@ def _receive_frame(channel: Channel, node: int, signal: Record, index: int) -> N
     noise_m = SIGNAL_NOISE_M * radius * math.cos(2 * math.pi * draw_uniform(radio))
     arrival = channel.arrivals[node, position]
     arrival.end_s, arrival.distance_m = end_s, distance_m + noise_m
-    channel.wakes_s[node] = min(channel.wakes_s[node], end_s)
+    set_wake_time(channel.wakes_s, node, min(get_wake_time(channel.wakes_s, node), end_s))
 
 
 @compile_inner_kernel
