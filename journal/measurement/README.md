@@ -17,6 +17,7 @@ Scoring, audits, baselines and reports.
 | [component-figures](decisions/component-figures.md) | Earlier measurements of the planner, the model, meshes, a recording and hot tiles |
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | Time and bytes before and after the fixes that are listed below |
 | [field-after-the-redesigns](decisions/field-after-the-redesigns.md) | `field` before and after the redesigns |
+| [time-breakdown](decisions/time-breakdown.md) | Where the time of the main job goes, by phase and machine |
 
 ## Bugs
 

@@ -16,3 +16,30 @@ Of its samples, 41% were in the `sendto` that wakes a node, 18% waited for repor
 One host cannot show whether 1,001 processes hold real time, or whether the mission survives the loss of a host. Each host has its own supervisor, so waking
 the nodes is divided among them, but one host runs the whole air. The peak needs about 35 busy cores, so the smallest cluster with some slack is eight hosts of
 eight cores.
+
+## First answer: no, the hosts wait for each other
+
+Eight virtual machines with eight AMD EPYC cores each, 2 ms apart, flew seed 3201 of d32035ac at speed 1 for 440 s. Their processors differ by up to 1.7 times, and up to 13% of a host's time was stolen.
+One lost its power at 165 s, and had restarted its nodes at 225 s. The mission went on, and the host rejoined.
+
+Nodes stalled for 33% of the time on the air's host, and for 53 to 75% on the others, although 50 to 75% of the processor time was idle. At about 240 s:
+
+| Supervisor's samples | Air's host | Another host |
+|---|---|---|
+| Waiting for the air, or for other hosts' requests | 18% | 58% |
+| Waiting for its own nodes | 12% | 21% |
+| The air's kernel | 28% | |
+| Waking nodes | 10% | 8% |
+| Reading memory use | 4% | 4% |
+
+Every interval of 20 ms waited for the slowest of 1,001 nodes. That run could also [not be audited](../bugs/power-cut-emptied-telemetry.md).
+
+| Change | Its own gain |
+|---|---|
+| The air finds its next event in a tournament tree, not by a scan | 9.4 to 5.6 ms per interval, for 1,001 radios and 650 frames, with identical events. At 241 radios, 1.0 to 0.9 ms |
+| Skip the shadowing draw of links that are certainly out of range | 5.6 to between 4.2 and 4.7 ms. Dropped, since it needs a second copy of the distance formula |
+| A host waits for a slow node only until it lags by 0.25 s | Not measured alone |
+| One reading of memory use in each half second, not three | Not measured alone |
+
+A node that is left behind counts as stalled for the delay of its commands or of its next call. A long call is usually free by that measure: a frame that takes 10 ms of
+a core is charged about 120 ms of the drone's chip, in which the node could do nothing anyway. `run` on one host still waits for every node.

@@ -49,12 +49,12 @@ class NodeHost:
         disk: SqliteDisk | None,
         publish: Callable[[bytes], None] = lambda line: None,
         publish_leg: LegPublisher | None = None,
-        is_history_durable: bool = False,
+        are_records_durable: bool = False,
         waited_s: float = 0.0,
     ) -> None:
         """`publish` gets each telemetry line, and `publish_leg` replaces `positions.set_leg`.
 
-        `is_history_durable` fsyncs the history, and `waited_s` is `Platform.waited_s`.
+        `are_records_durable` fsyncs the line files; `waited_s` is `Platform.waited_s`.
         """
         plan, scenario, name = mission.plan, mission.scenario, mission.names[node_id]
         role = plan.get_role(node_id)
@@ -64,23 +64,25 @@ class NodeHost:
         self.violation: str | None = None
         self.is_closed = False
         self.counters = Counters()
-        self.history = LineWriter(mission.directory.get_history_path(name), is_history_durable)
+        self.history = LineWriter(mission.directory.get_history_path(name), are_records_durable)
         """The driver decides when to flush it, at the latest with each telemetry record."""
-        self._telemetry = LineWriter(mission.directory.get_telemetry_path(name))
+        self._telemetry = LineWriter(
+            mission.directory.get_telemetry_path(name), are_records_durable
+        )
         self._mission, self._name, self._disk = mission, name, disk
         self._publish = publish
         self._port = RadioPort(plan, scenario.radio, seed)
 
         self._drone = None
         if role != "tablet":
-            self._drone = resume_drone(mission, node_id, now, is_history_durable, publish_leg)
+            self._drone = resume_drone(mission, node_id, now, are_records_durable, publish_leg)
         self._sensor_s = self._collision_s = math.inf
         self._read_flight_times()
         self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * SENSOR_PIXEL_BYTES
 
         self._has_limits = role != "tablet"
         self._operation_time_s = 1e-6 / plan.compute_mflop_s if self._has_limits else 0.0
-        self._blocked_until = now
+        self.blocked_until = now
         self._cycle_start_s: float | None = None
         self._is_poll_due = True
         self._has_polled = False
@@ -111,7 +113,7 @@ class NodeHost:
     def receive(self, now: float, events: Iterable[RadioEvent]) -> None:
         """Take the transceiver's events at the exchange at `now`."""
         if self.violation is None and self._port.add_events(now, events):
-            self.wake_s = min(self.wake_s, max(now, self._blocked_until))
+            self.wake_s = min(self.wake_s, max(now, self.blocked_until))
 
     def pop_commands(self) -> CommandBatch | None:
         """Return what the node has finished for its transceiver since the last exchange."""
@@ -134,9 +136,9 @@ class NodeHost:
             self.wake_s = math.inf
             return
         try:
-            if now >= self._blocked_until and not self._has_node:
+            if now >= self.blocked_until and not self._has_node:
                 self._create_node(now)
-            if now >= self._blocked_until:
+            if now >= self.blocked_until:
                 self._release_output(now)
                 self._run_cycle(now)
             if self.telemetry_s <= now:
@@ -144,14 +146,14 @@ class NodeHost:
         except Exception as error:
             self._stop(now, error)
             return
-        work_s = self._blocked_until
+        work_s = self.blocked_until
         if work_s <= now:
             work_s = max(now, min(self._deadline_s, self._sensor_s, self._port.next_event_s))
         self.wake_s = min(work_s, self.telemetry_s)
 
     def suspend(self, until_s: float) -> None:
         """Do nothing before `until_s`, as a stopped process would."""
-        self._blocked_until = max(self._blocked_until, until_s)
+        self.blocked_until = max(self.blocked_until, until_s)
         self.wake_s = max(self.wake_s, until_s)
 
     def shut_down(self, now: float, has_mission_ended: bool = True) -> None:
@@ -180,7 +182,7 @@ class NodeHost:
         try:
             self.node: Node = mission.node_factory(self.node_id, mission.plan, self._platform, now)
         except sqlite3.Error:
-            self._blocked_until = now + _START_RETRY_DELAY_S
+            self.blocked_until = now + _START_RETRY_DELAY_S
             return
         self._has_node = True
         self._finish_call(now)
@@ -250,9 +252,9 @@ class NodeHost:
                 self._record_peak_memory(memory_bytes)
         if platform.operation_count:
             self.counters.operations += platform.operation_count
-            self._blocked_until = now + platform.operation_count * self._operation_time_s
+            self.blocked_until = now + platform.operation_count * self._operation_time_s
             platform.operation_count = 0
-            if self._blocked_until > now:
+            if self.blocked_until > now:
                 return True
         self._release_output(now)
         return False

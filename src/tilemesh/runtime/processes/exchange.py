@@ -3,7 +3,8 @@
 A node with work gets a `Grant`, and answers with a `NodeReport`. The air runs an interval once all
 have answered for the one before, so the result does not depend on when a process was scheduled,
 and one long call does not idle the others. Only a paused node, or one that exceeds the caller's
-timeout, is left behind.
+timeout, is left behind. It is *late* for the time by which that delays its commands or its next
+call, so a long call costs nothing if the node's chip is charged for at least as long.
 """
 
 import contextlib
@@ -11,6 +12,7 @@ import math
 import select
 import socket
 import time
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Final, Protocol
@@ -49,7 +51,10 @@ class _Node:
     is_running: bool = True
     """It is booting, or has a grant."""
     is_paused: bool = False
+    due_s: float = math.inf
+    """While it is running, the mission time from which it delays its transceiver."""
     grant: bytes = b""
+    sent_wall_s: float = 0.0
     events: list[RadioEvent] = field(default_factory=list)
 
 
@@ -59,6 +64,7 @@ class Exchange:
         self.report_socket, self._report_reader = socket.socketpair(type=socket.SOCK_SEQPACKET)
         """Shared by all nodes. Unlike a datagram socket, it loses nothing when it is full."""
         self._report_reader.setblocking(False)
+        self._late_s: dict[int, float] = defaultdict(float)
         self._sockets = sockets
         self._addresses = {node_id: item.getsockname() for node_id, item in sockets.items()}
         self._codec = MessageCodec(key, Grant)
@@ -66,7 +72,7 @@ class Exchange:
         self._poller = select.poll()
         self._poller.register(self._report_reader, select.POLLIN)
         self._nodes: dict[int, _Node] = {}
-        self._start_s = 0.0
+        self._start_s = self._end_s = 0.0
         self._until_s: float | None = None
         """The end of the current interval, until the air has run it."""
         self._awaited_ids: set[int] = set()
@@ -81,11 +87,13 @@ class Exchange:
 
     def add_node(self, node_id: int, boot_seed: str) -> None:
         self.air.power_on(node_id, boot_seed)
-        self._nodes[node_id] = _Node(boot_seed)
+        self._nodes[node_id] = _Node(boot_seed, due_s=self._start_s)
         self._awaited_ids.add(node_id)
 
     def remove_node(self, node_id: int) -> None:
-        if self._nodes.pop(node_id, None) is not None:
+        if node_id in self._nodes:
+            self._late_s[node_id] = self.get_late_time(node_id)
+            del self._nodes[node_id]
             self.air.power_off(node_id)
         self._awaited_ids.discard(node_id)
         self._granted_ids.discard(node_id)
@@ -94,10 +102,17 @@ class Exchange:
     def get_counters(self, node_id: int) -> dict[str, Any]:
         return self.air.get_counters(node_id) if node_id in self._nodes else {}
 
+    def get_late_time(self, node_id: int) -> float:
+        """Return the mission seconds of all boots, including those of an unanswered grant."""
+        node = self._nodes.get(node_id)
+        return self._late_s[node_id] + (max(0.0, self._start_s - node.due_s) if node else 0.0)
+
     def set_paused(self, node_id: int, is_paused: bool) -> None:
         if (node := self._nodes.get(node_id)) is None:
             return
+        self._late_s[node_id] = self.get_late_time(node_id)
         node.is_paused = is_paused
+        node.due_s = self._start_s if node.is_running and not is_paused else math.inf
         if is_paused:
             self._awaited_ids.discard(node_id)
         elif node.is_running:
@@ -105,13 +120,17 @@ class Exchange:
 
     def send_grants(self, start_s: float, until_s: float) -> None:
         """A node that is still running gets its grant when it reports."""
-        self._start_s, self._until_s = start_s, until_s
+        skipped_s = start_s - self._end_s  # It counts as the host's stall, not as the nodes'.
+        self._start_s, self._until_s, self._end_s = start_s, until_s, until_s
         for node_id, node in self._nodes.items():
-            if not node.is_running:
+            if node.is_running:
+                node.due_s += skipped_s
+                self._repeat_grant(node_id, node)
+            else:
                 self._send_grant(node_id, node)
 
-    def collect_reports(self, timeout_s: float, should_stop: Callable[[], bool]) -> list[int]:
-        """Wait for the reports of earlier intervals, and return the ids of all that are late."""
+    def collect_reports(self, timeout_s: float, should_stop: Callable[[], bool]) -> None:
+        """Wait for the reports of earlier intervals."""
         deadline_s = time.monotonic() + timeout_s
         self._read_reports()
         while self._awaited_ids and (remaining_s := deadline_s - time.monotonic()) > 0:
@@ -119,15 +138,9 @@ class Exchange:
                 if should_stop():
                     break
                 for node_id in self._awaited_ids:
-                    if grant := self._nodes[node_id].grant:
-                        self._sockets[node_id].sendto(grant, self._addresses[node_id])
+                    self._repeat_grant(node_id, self._nodes[node_id])
             self._read_reports()
         self._awaited_ids.clear()
-        return [
-            node_id
-            for node_id, node in self._nodes.items()
-            if node.is_running and not node.is_paused and node_id not in self._granted_ids
-        ]
 
     def advance_air(self, until_s: float) -> None:
         """End the interval. Its grants become those that `collect_reports` waits for."""
@@ -146,7 +159,14 @@ class Exchange:
             counters = self.air.get_counters(node_id) if node.telemetry_s < until_s else None
             grant = Grant(node.boot_seed, self._start_s, until_s, node.events, counters)
             node.grant, node.events, node.is_running = self._codec.encode(grant), [], True
+            node.due_s, node.sent_wall_s = until_s, time.monotonic()
             self._granted_ids.add(node_id)
+            self._sockets[node_id].sendto(node.grant, self._addresses[node_id])
+
+    def _repeat_grant(self, node_id: int, node: _Node) -> None:
+        is_overdue = time.monotonic() >= node.sent_wall_s + _REPEAT_INTERVAL_S
+        if node.grant and is_overdue and not node.is_paused:
+            node.sent_wall_s = time.monotonic()
             self._sockets[node_id].sendto(node.grant, self._addresses[node_id])
 
     def _read_reports(self) -> None:
@@ -160,6 +180,9 @@ class Exchange:
         if node is None or node.boot_seed != report.boot_seed:
             return
         node.wake_s, node.telemetry_s, node.is_running = report.wake_s, report.telemetry_s, False
+        if report.batch is None:
+            node.due_s = max(node.due_s, report.blocked_until_s)
+        self._late_s[node_id], node.due_s = self.get_late_time(node_id), math.inf
         self._awaited_ids.discard(node_id)
         if report.is_stopped:
             self.remove_node(node_id)

@@ -42,6 +42,8 @@ class NodeReport(msgspec.Struct, array_like=True):
     telemetry_s: float
     batch: CommandBatch | None
     is_stopped: bool
+    blocked_until_s: float
+    """The end of the operations that it has been charged."""
 
 
 class MessageCodec(Generic[Content]):

@@ -36,7 +36,7 @@ class NodeProcess:
         now: float,
         seed: str,
         get_time: Callable[[], float],
-        is_history_durable: bool,
+        are_records_durable: bool,
     ) -> None:
         self._codec = MessageCodec(mission.plan.key, Grant)
         self._seed, self._now = seed, now
@@ -47,7 +47,7 @@ class NodeProcess:
             now,
             seed=seed,
             disk=disk,
-            is_history_durable=is_history_durable,
+            are_records_durable=are_records_durable,
             waited_s=now if is_late_launch(mission, node_id, now) else 0.0,
         )
         self._host.run_tablet_hook(get_time)
@@ -90,6 +90,12 @@ class NodeProcess:
         batch = host.pop_commands() if host.history.flush() else None
         is_stopped = host.violation is not None
         report = NodeReport(
-            host.node_id, self._seed, host.wake_s, host.telemetry_s, batch, is_stopped
+            host.node_id,
+            self._seed,
+            host.wake_s,
+            host.telemetry_s,
+            batch,
+            is_stopped,
+            host.blocked_until,
         )
         report_socket.send(encode_message(report))

@@ -15,8 +15,7 @@ import signal
 import socket
 import time
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from itertools import cycle
+from collections.abc import Mapping
 from multiprocessing.connection import Connection, Pipe
 from typing import Final, NamedTuple
 
@@ -47,6 +46,8 @@ _SAMPLE_INTERVAL_S: Final = 0.5
 """Wall seconds between reads of the memory use."""
 _TELEMETRY_READ_INTERVAL_S: Final = 0.5
 """In mission seconds, like the age from which `MissionControl` rejects a record."""
+_MAX_WAIT_LAG_S: Final = MAX_LAG_S / 4
+"""One of several hosts waits for a slow node until it lags this far, since all hosts wait too."""
 _SHUTDOWN_TIMEOUT_S: Final = 10.0
 _MAX_RESTART_COUNT: Final = 10
 """How often a planned host restarts a node that a signal has killed."""
@@ -106,8 +107,6 @@ class Supervisor:
         self._restart_budgets = Counter(dict.fromkeys(sockets, _MAX_RESTART_COUNT if peers else 0))
         self._end_reason: EndReason | None = None
         self._now = self._host_stall_s = 0.0
-        self._late_counts: Counter[int] = Counter()
-        """By node id, the intervals that went on without it."""
 
     def run(self) -> RunRecord:
         signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCONT})  # It then stays pending.
@@ -124,7 +123,7 @@ class Supervisor:
             speed = (self._now - start_s) / (time.monotonic() - start_wall_s)
             self._control.injector.destroy_collided_drones(self._now)
             if end_reason != "interrupted":
-                self._measure_memory(list(self._children))
+                self._measure_memory()
         finally:
             # A planned mission goes on without this host, which may be started again.
             has_mission_ended = self._shared_air is None or end_reason != "interrupted"
@@ -214,7 +213,7 @@ class Supervisor:
         self._shared_time.set_time(self._now)
 
     def _run_mission(self) -> EndReason:
-        control, sample_order = self._control, cycle(self._local_ids)
+        control = self._control
         next_sample_wall_s = next_read_s = 0.0
         while True:
             until_s = round(self._now + self._mission.host_interval_s, 9)
@@ -224,7 +223,7 @@ class Supervisor:
             if time.monotonic() >= next_sample_wall_s:
                 next_sample_wall_s = time.monotonic() + _SAMPLE_INTERVAL_S
                 self._reap_children()
-                self._measure_memory([next(sample_order)])
+                self._measure_memory(sample_count=1)
             if self._now >= next_read_s:
                 next_read_s = self._now + _TELEMETRY_READ_INTERVAL_S
                 control.add_telemetry(self._tail.read_latest())
@@ -235,8 +234,8 @@ class Supervisor:
         exchange, clock = self._exchange, self._clock
         exchange.send_grants(self._now, until_s)
         self._control.injector.advance(self._now)
-        timeout_s = math.inf if self._shared_air is None else MAX_LAG_S / 2
-        self._late_counts.update(exchange.collect_reports(timeout_s, self._should_stop))
+        slack_s = _MAX_WAIT_LAG_S - clock.get_lag(until_s)
+        exchange.collect_reports(slack_s if self._shared_air else math.inf, self._should_stop)
         exchange.advance_air(until_s)
         self._now = until_s
         excess_s = clock.get_lag(until_s) - MAX_LAG_S
@@ -253,7 +252,7 @@ class Supervisor:
     def _measure_stalls(self) -> tuple[float, float]:
         """Return the mean and the largest share of the mission for which a node stalled."""
         stall_s = self._host_stall_s + (self._shared_air.stall_s if self._shared_air else 0.0)
-        late_s = [self._late_counts[n] * self._mission.host_interval_s for n in self._local_ids]
+        late_s = [self._exchange.get_late_time(node_id) for node_id in self._local_ids]
         return (
             measure_stall_share(stall_s + sum(late_s) / len(late_s), self._now),
             measure_stall_share(stall_s + max(late_s), self._now),
@@ -301,10 +300,12 @@ class Supervisor:
         self._pss_bytes.pop(child.process_id, None)
         self._exchange.remove_node(node_id)
 
-    def _measure_memory(self, node_ids: Sequence[int]) -> None:
-        """Refresh some nodes' PSS; reading it for all at once would take seconds."""
-        children = [self._children[n].process_id for n in node_ids if n in self._children]
-        for process_id in (os.getpid(), self._launcher_id, *children):
+    def _measure_memory(self, sample_count: int | None = None) -> None:
+        """Refresh the oldest readings of PSS, or all. Each takes about 10 ms."""
+        children = (child.process_id for child in self._children.values())
+        unread_ids = {os.getpid(), self._launcher_id, *children} - self._pss_bytes.keys()
+        for process_id in [*unread_ids, *self._pss_bytes][:sample_count]:
+            self._pss_bytes.pop(process_id, None)
             self._pss_bytes[process_id] = measure_pss(process_id)
         self._peak_pss_bytes = max(self._peak_pss_bytes, sum(self._pss_bytes.values()))
 
