@@ -117,6 +117,9 @@ class FakeDisk:
         self.database = sqlite3.connect(":memory:", factory=RedoConnection)
         self.database.execute("BEGIN")
 
+    def open_quarantined(self, first_page):
+        return None
+
     def quarantine_redo_file(self):
         self.redo_file.truncate(0)
 

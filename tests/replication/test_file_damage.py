@@ -104,7 +104,9 @@ def test_log_survives_any_damage_to_one_file(tmp_path, file_index, seed):
     assert start_isolated(tmp_path / "empty.sqlite", b"", repaired_redo_image)[1] == entries
 
 
-@pytest.mark.parametrize("name", ["tiles", "owner", "shards", "sqlite_autoindex_log_1"])
+@pytest.mark.parametrize(
+    "name", ["sqlite_schema", "tiles", "owner", "shards", "sqlite_autoindex_log_1"]
+)
 @pytest.mark.parametrize("offset", [0, 2 * PAGE_BYTES])
 def test_damaged_database_fills_a_hole_in_the_redo_log(tmp_path, name, offset):
     image = zero_root_page(open_image(create_image()), name)
@@ -112,6 +114,45 @@ def test_damaged_database_fills_a_hole_in_the_redo_log(tmp_path, name, offset):
         tmp_path / "node.sqlite", image, zero_pages(create_images()[1], offset)
     )
     assert entries == read_expected_entries()
+
+
+@pytest.mark.parametrize("offset", [0, 16, 100, 103, *range(PAGE_BYTES - 900, PAGE_BYTES, 100)])
+def test_flipped_bits_in_the_first_page_and_a_hole_in_the_redo_log_cost_no_entry(tmp_path, offset):
+    image, redo_image = map(bytearray, create_images())
+    image[offset] ^= 0x41
+    _, entries = start_isolated(tmp_path / "node.sqlite", image, zero_pages(redo_image, PAGE_BYTES))
+    assert entries == read_expected_entries()
+
+
+def test_database_from_before_a_truncation_fills_no_hole_in_the_redo_log(tmp_path):
+    path = tmp_path / "node.sqlite"
+    cluster, entries = start_isolated(path, zero_pages(create_image(), 0))
+    disk = cluster.replicas[1].disk
+    store.LOG.delete_from(disk.database, 0, len(entries) - 9)
+    store.LOG.write(disk.database, 0, len(entries) - 9, store.StoredEntry(9, None))
+    disk.sync()
+    disk.close()
+    redo_image = zero_pages(get_redo_path(path).read_bytes(), PAGE_BYTES)
+    path.unlink()
+    get_redo_path(path).write_bytes(redo_image)
+    with closing(FileDisk(path, None, use_fsync=False)) as disk:
+        list(DiskOpener(disk, 1, create_plan(), 0, Counter()).run_steps())
+        assert max(store.LOG.list_indices(disk.database, 0)) == len(entries) - 9
+        assert store.LOG.read(disk.database, 0, len(entries) - 9).term == 9
+
+
+@pytest.mark.parametrize("value_bytes", [0, 100, 4050, 4100, 9000])
+def test_rows_behind_a_zeroed_root_page_are_read_from_their_pages(value_bytes):
+    table, choose = RecordTable("writes", "slot", "id", bytes), random.Random(value_bytes)
+    database, intact = sqlite3.connect(":memory:"), sqlite3.connect(":memory:")
+    table.create(database)
+    table.create(intact)
+    expected = [(2**40 * index, choose.randbytes(value_bytes + index)) for index in range(200)]
+    for item, value in expected:
+        table.write(database, -1, item, value)
+    database.commit()
+    table.copy_intact_records(open_image(zero_root_page(database, "writes")), intact)
+    assert list(table.scan(intact, -1)) == expected
 
 
 def test_damaged_database_without_a_redo_log_is_salvaged_and_kept(tmp_path):
@@ -168,7 +209,7 @@ def open_files(path, step_count=None):
 @pytest.mark.parametrize(
     ("name", "has_hole"),
     [(name, False) for name in ("sqlite_schema", "owner", "log", "tiles")]
-    + [("tiles", True), (None, True)],
+    + [("sqlite_schema", True), ("tiles", True), (None, True)],
 )
 def test_repair_is_repeated_after_a_power_cut_at_any_step(tmp_path, name, has_hole):
     image, redo_image = create_images()

@@ -56,8 +56,12 @@ Syncing only the redo log would save an fsync. It was rejected, since the newest
   always succeeded and the check always failed, and three replicas rebuilt at once. Four passes read more than a check does.
 - **Damage in flight.** Parity repaired an entry on the spot. Now a reader that finds fewer entries than the start did raises an error, and the restart repairs it.
 
-**What stays.** Damage to the same entry in both files. A hole in the redo log together with damage to the database's first page or checkpoint: each such pair
-is not survived, although parity survived some. A database of an earlier release has no redo log until its first start, and gives only the rows that SQLite can reach.
-The annotations still read orphaned pages by the integrity check's text.
+- **A hole, and a damaged first page.** SQLite cannot open such a file, so its rows could not fill the hole. The replica now writes a first page of its own
+  schema over that of the quarantined file, and reads through it. A wrong root page does no harm, since each row's checksum names its table. The checkpoint must name this redo log
+  and all its deletions. I first planned to scan the raw pages instead. That finds deleted entries too, because the list of free pages starts on the lost page.
+- **The annotations** have no redo log. They read the leaf pages behind a damaged root with a parser of 60 lines, where they had parsed the text of `integrity_check`.
+
+**What stays.** Damage to the same entry in both files. A hole in the redo log together with damage to the checkpoint, or to the first page of a database that was upgraded
+from an earlier release, whose tables begin on other pages. A database of an earlier release has no redo log until its first start, and gives only the rows that SQLite can reach.
 
 **Tests.** `tests/replication/test_redo_log.py`, `test_file_damage.py` and `test_disk_repair.py`.

@@ -114,6 +114,9 @@ class Disk(Protocol):
     def quarantine(self) -> None:
         """Keep the synced database under another name, and make `database` a new, empty one."""
 
+    def open_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
+        """Write `first_page` over that of the last quarantined database, if any, and open it."""
+
     def quarantine_redo_file(self) -> None:
         """Keep the content of `redo_file` under another name."""
 

@@ -9,7 +9,7 @@ import os
 import sqlite3
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
-from itertools import count
+from itertools import count, takewhile
 from pathlib import Path
 from typing import Final
 
@@ -76,6 +76,14 @@ class SqliteDisk:
         self.close()
         self._database = None
         quarantine_database(self._path, self._use_fsync)
+
+    def open_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
+        paths = list(takewhile(Path.exists, _iterate_quarantine_paths(self._path)))
+        if not paths:
+            return None
+        with _convert_os_error(), paths[-1].open("r+b") as file:
+            file.write(first_page)
+        return connect_read_only(paths[-1].absolute())
 
     def quarantine_redo_file(self) -> None:
         quarantine_database(get_redo_path(self._path), self._use_fsync)
@@ -285,8 +293,7 @@ def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
 
     Returns that path, or raises `sqlite3.OperationalError`.
     """
-    names = (f"{path}.damaged{f'.{index}' if index else ''}" for index in count())
-    name = next(name for name in names if not Path(name).exists())
+    name = next(str(unused) for unused in _iterate_quarantine_paths(path) if not unused.exists())
     with _convert_os_error():
         # Without its WAL, the database would open as an earlier state after a crash, under either
         # name. A WAL without its database is harmless, since SQLite deletes it.
@@ -301,6 +308,10 @@ def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
                 sync_path(path.parent)
     _logger.warning("%s is damaged. It is kept as %s, and a new one replaces it.", path, name)
     return Path(name)
+
+
+def _iterate_quarantine_paths(path: Path) -> Iterator[Path]:
+    return (Path(f"{path}.damaged{f'.{index}' if index else ''}") for index in count())
 
 
 @contextmanager

@@ -9,9 +9,9 @@ import math
 import sqlite3
 from collections import Counter
 from collections.abc import Generator, Iterable, Iterator
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass, field
-from typing import Final
+from typing import Any, Final
 
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.mission import MissionPlan
@@ -19,6 +19,7 @@ from tilemesh.replication.storage import migration, store
 from tilemesh.replication.storage.durable_tables import (
     CHECKPOINT,
     Checkpoint,
+    DurableTable,
     Phase,
     RedoConnection,
 )
@@ -31,6 +32,7 @@ from tilemesh.replication.storage.failures import (
     read_schema,
 )
 from tilemesh.replication.storage.owner import OWNER, create_owner, read_owner
+from tilemesh.replication.storage.pages import create_first_page
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.storage.redo_log import Change, Frame, Position, RedoFile, RedoWriter
 
@@ -111,6 +113,7 @@ class DiskOpener:
         self._database.redo_writer = None
         yield from self._summarize_frames()
         yield from self._quarantine_damaged_database()
+        yield from self._salvage_quarantined_database()
         checkpoint = self._read_checkpoint() or self._create_first_checkpoint()
         migration.upgrade_database(self._disk, self._node_id, self._plan)
         summary, position = self._summary, None
@@ -166,9 +169,33 @@ class DiskOpener:
         else:
             return
         if position := self._find_salvage_position():
-            yield from self._salvage_records(position)
+            yield from self._salvage_records(database, store.DURABLE_TABLES.values(), position)
         self._disk.quarantine()
         self._counters["quarantines"] += 1
+
+    def _salvage_quarantined_database(self) -> Iterator[int]:
+        """The driver has set aside a database whose first page is damaged, before any salvage.
+
+        The file may also be from an earlier incident. If no deletion has followed it, its log
+        entries are still right, since only a deletion precedes another value for one.
+        """
+        summary, end = self._summary, self._summary.last_frame_end
+        is_needed = summary.has_frames and not (summary.is_intact or summary.is_salvaged)
+        if not is_needed or summary.has_hidden_deletion or read_schema(self._database):
+            return
+        first_page = create_first_page(table.schema for table in store.TABLES)
+        if (damaged := self._disk.open_quarantined(first_page)) is None:
+            return
+        with closing(damaged):
+            position = _NO_POSITION
+            with suppress(*DATABASE_ERRORS):
+                damaged.execute("PRAGMA cache_size = -32")
+                position = (CHECKPOINT.read(damaged, 0, 0) or Checkpoint(position)).position
+            if (position.file_id, position.deletion_count) == (end.file_id, end.deletion_count):
+                is_current = position.offset >= end.offset
+                tables = store.DURABLE_TABLES.values() if is_current else [store.LOG]
+                start = Position(end.file_id, summary.size_bytes, end.deletion_count)
+                yield from self._salvage_records(damaged, tables, start)
 
     def _check_database(self, database: sqlite3.Connection) -> None:
         migration.check_database(database)
@@ -216,10 +243,12 @@ class DiskOpener:
                 return Position(end.file_id, summary.size_bytes, end.deletion_count)
         return None
 
-    def _salvage_records(self, position: Position) -> Iterator[int]:
+    def _salvage_records(
+        self, damaged: sqlite3.Connection, tables: Iterable[DurableTable[Any]], position: Position
+    ) -> Iterator[int]:
         """Append what SQLite can still read of a damaged database, if that fits."""
-        tables, writer = store.DURABLE_TABLES.values(), RedoWriter(self._redo_file, position)
-        changes = (change for table in tables for change in table.salvage_changes(self._database))
+        writer = RedoWriter(self._redo_file, position)
+        changes = (change for table in tables for change in table.salvage_changes(damaged))
         try:
             yield from _append_changes(writer, changes)
         except sqlite3.Error as error:

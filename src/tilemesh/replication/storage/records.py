@@ -10,7 +10,7 @@ from typing import Final, Generic, TypeVar
 import msgspec
 
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
-from tilemesh.replication.storage.pages import Row, read_orphaned_rows
+from tilemesh.replication.storage.pages import Row, read_leaf_rows
 
 _CHECKSUM_BYTES: Final = 4
 
@@ -132,7 +132,8 @@ class RecordTable(Generic[Value]):
         with suppress(*DATABASE_ERRORS):
             query = f"SELECT rowid, {columns} FROM {self.name} ORDER BY {columns}"
             keys = {key for key in damaged.execute(query) if key[0] in row_ids}
-            hidden_rows = [row[1:] for row in read_orphaned_rows(damaged) if row[:3] in keys]
+            rows = read_leaf_rows(damaged.serialize())
+            hidden_rows = [row[1:] for row in rows if row[:3] in keys]
         return hidden_rows
 
     def _copy_intact_row(self, database: sqlite3.Connection, row: Row) -> None:
