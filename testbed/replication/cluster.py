@@ -236,7 +236,7 @@ class Cluster:
 
     def _is_spread(self, leader, delta_id):
         """Since the submission, the delta's holders must have been at least two floors apart."""
-        if self.plan.placement == "same_floor" or len(self.replicas) == 3:
+        if self.plan.placement == "same_floor":
             return True
         floors = {self.plan.get_floor(self.nodes[leader].position[2])} | {
             floor

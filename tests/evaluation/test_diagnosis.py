@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from testbed.evaluation.missions import EXPLORING, TINY_MISSION
 from tilemesh import api
 from tilemesh.evaluation.reports.summary import summarize_report
+from tilemesh.replication.raft.leader import Leader
 
 
 def run_tiny_mission(output_directory, *overrides):
@@ -17,6 +18,7 @@ def run_tiny_mission(output_directory, *overrides):
 def test_clean_mission_has_no_diagnosis(mission):
     report = mission.report
     assert report.stalled_shards == report.full_disks == report.flight_causes == ()
+    assert report.withholding_shards == ()
     assert summarize_report(report)[0].startswith("The tablet had a usable map")
     assert report.usable_intervals_s[-1][0] == report.time_to_usable_s
 
@@ -94,6 +96,16 @@ def test_full_disks_are_named(tmp_path):
     report, summary = run_tiny_mission(tmp_path, "swarm.flash_bytes=80000")
     assert f"DISKS ARE FULL on {report.full_disks[0]}" in summary
     assert "no node exceeded a limit" not in summary
+
+
+def test_withheld_acknowledgements_are_named(tmp_path, monkeypatch):
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: [0])
+    report, summary = run_tiny_mission(
+        tmp_path, 'faults=[{at_s=1, kind="destroy", target="tablet"}]'
+    )
+    assert report.deltas.acknowledged == 0 < report.deltas.unresolved
+    assert "WITHHELD ACKNOWLEDGEMENTS: one collapse could destroy every copy of " in summary
+    assert f"shard {report.withholding_shards[0]}" in summary
 
 
 def test_empty_batteries_are_named(tmp_path):

@@ -6,7 +6,9 @@ import pytest
 
 from testbed.nodes.recoveries import approve_stalls, find_busiest_shard
 from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.nodes.tablet.archiver import Archiver
 from tilemesh.protocol.messages import Outcome, OutcomeQuery, Status
+from tilemesh.replication.archive.messages import ArchiveReply
 from tilemesh.replication.raft.leader import Leader
 
 SWARM = ("swarm.replicas=5", "swarm.drones=9")
@@ -14,7 +16,8 @@ SWARM = ("swarm.replicas=5", "swarm.drones=9")
 
 @pytest.fixture
 def floors(monkeypatch):
-    """The floors that every leader takes its members to be on."""
+    """The floors that every leader takes its members to be on. The tablet archives nothing."""
+    monkeypatch.setattr(Archiver, "record_withholding", lambda *_: None)
     floors = [0]
     monkeypatch.setattr(Leader, "list_copy_floors", lambda self: floors)
     return floors
@@ -53,6 +56,34 @@ def test_tablet_gets_all_evidence_while_scouts_keep_it_and_rarely_ask(start_swar
     acknowledged_ids = [ack["delta"] for ack in swarm.read_history("ack")]
     assert sorted(acknowledged_ids) == sorted(s["delta"] for s in swarm.read_history("submit"))
     assert not count_samples(swarm)["shed"]
+    assert audit_run(swarm.mission.directory.path).violations == []
+
+
+@pytest.mark.parametrize("replica_count", [3, 5])
+def test_copies_that_cannot_spread_are_acknowledged_once_the_tablet_has_archived_them(
+    start_swarm, monkeypatch, replica_count
+):
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: [0])
+    swarm = start_swarm(f"swarm.replicas={replica_count}", "swarm.drones=9", "drain_s=400")
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, ArchiveReply)
+    swarm.run_for(40)
+    assert list_withheld_ids(swarm)
+    assert not swarm.read_history("ack")
+    assert swarm.get_node(0)._store.status.withheld_shards
+
+    swarm.accept_delivery = lambda envelope: True
+    swarm.drain()
+    acknowledged_ids = {ack["delta"] for ack in swarm.read_history("ack")}
+    assert acknowledged_ids == {submit["delta"] for submit in swarm.read_history("submit")}
+    logs = (
+        tree.list_logs()[0]
+        for tree in swarm.get_node(0)._archiver._archive.trees.values()
+        if tree.end.index
+    )
+    assert acknowledged_ids <= {
+        str(e.command.delta_id) for log in logs for e in log.entries if e.command
+    }
+    assert not swarm.get_node(0)._store.status.withheld_shards
     assert audit_run(swarm.mission.directory.path).violations == []
 
 

@@ -111,10 +111,11 @@ def test_copies_on_adjacent_floors_are_read_but_not_acknowledged_until_they_spre
         (4, (1, 1, 1, 2, 2), Status.WITHHELD),
         (4, (1, 1, 1, 2, 3), Status.APPLIED),
         (12, (0, 0, 0, 0, 0), Status.WITHHELD),
-        (12, (0, 0, 0), Status.APPLIED),
+        (12, (0, 0, 0), Status.WITHHELD),
+        (12, (0, 1, 2), Status.APPLIED),
     ],
 )
-def test_acknowledgement_needs_the_spread_that_the_building_and_swarm_call_for(
+def test_acknowledgement_needs_the_spread_that_the_building_calls_for(
     floor_count, floors, expected_status
 ):
     plan = create_plan(len(floors), placement="across_floors")
@@ -125,6 +126,17 @@ def test_acknowledgement_needs_the_spread_that_the_building_and_swarm_call_for(
     writer.counts.clear()
     cluster.run_for(60)
     assert writer.counts.keys() == {expected_status}
+
+
+def test_idle_shard_stops_withholding_once_a_member_has_flown_to_another_floor():
+    cluster = start_pack(3)
+    client = Client(cluster)
+    client.send_request(cluster.placement.members[0][0], create_submit(client.node_id, 0))
+    cluster.run_until(cluster.is_healed, 9)
+    client.send_request(cluster.find_leader(), create_submit(client.node_id, 0), wait_s=5)
+    assert cluster.list_infos()[cluster.find_leader()].is_withholding
+    cluster.replicas[cluster.list_followers()[0]].position = (2.0, 2.0, 27.0)
+    cluster.run_until(lambda: not any(i.is_withholding for i in cluster.list_infos().values()), 12)
 
 
 def test_acknowledgements_stop_when_the_only_distant_member_is_lost():

@@ -14,10 +14,14 @@ from tilemesh.runtime.deployment.host_assignment import assign_hosts, list_host_
 
 
 def move_host_to_tile(cluster, host):
-    """Make the replicas of `host` the nearest ones, on different floors."""
+    """Make the replicas of `host` the nearest ones, on different floors.
+
+    Any two of three replicas must be far enough apart for acknowledgements.
+    """
+    spacing_m = 6.0 if len(cluster.replicas) == 3 else 3.0
     for index, node_id in enumerate(sorted(cluster.replicas, key=cluster.plan.get_host)):
         x = 1.0 if cluster.plan.get_host(node_id) == host else 100.0
-        cluster.replicas[node_id].position = x, 0.0, 3.0 * (index % 4)
+        cluster.replicas[node_id].position = x, 0.0, spacing_m * (index % 4)
 
 
 def wait_for_acknowledgement(cluster, writer):

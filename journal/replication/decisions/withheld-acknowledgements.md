@@ -38,6 +38,31 @@ still grows, and the mission ends by its timeout.
 A scout that is short of memory frees the samples of withheld deltas before it sheds unsent ones, since those have no copy at all. It
 keeps about 1 kB, so that the delta still gets its outcome.
 
+## The tablet's archive as the distant copy
+
+Both rules above were wrong in the end. A later launch can bring replicas to a swarm of three. And after most collapses in a low building, the survivors
+lie on one floor, so acknowledgements never came again, as in five collapses of the independent check.
+
+| Option | Result |
+|---|---|
+| Acknowledge if no replica in reach allows a spread | A silent replica may only be cut off. It is the exit that this design removed |
+| Fly a landed replica to another floor | Needs a battery, a sensor and a way up, just after a collapse. Not built |
+| Count the tablet's view as a copy | A view is lossy, and says nothing of single deltas |
+| Count the tablet's archive (chosen) | The entry itself, synced on a disk outside the building |
+
+A tablet now fetches the log of any shard that has withheld for 5 s, and the leader acknowledges what a tablet has synced. So the exception for three
+replicas is gone, and only a swarm with neither a spread nor a tablet withholds for good. The leader keeps the archive's term with its index, since a
+recovery can replace the entry.
+
+That broke an assumption of the scouts: an answer to a new delta no longer says anything of the older ones. So it no longer postpones the query, which is
+now about the oldest delta.
+
+A recovery within the same launch does not read the archive. If a second collapse takes all replicas' copies, the delta is in the archive, and its surface in
+the tablet's view, which the recovery merges.
+
+**The notice lingered** for two reasons. A leader learns floors only from replies, and an idle shard asks for none, so it missed that a member had flown on. It now
+asks every 8 s while it withholds. And the tablet kept the last status of a shard that had fallen silent.
+
 ## Two restarted members
 
 The same fault had a second form. Two restarted members waited 15 s for the third, and then elected one of themselves, although both

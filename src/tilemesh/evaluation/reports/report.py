@@ -131,6 +131,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     cut_off_nodes: tuple[str, ...] = ()
     lost_scouts: tuple[str, ...] = ()
     """Those that ended without a verified pose, and with samples that they could not write."""
+    withholding_shards: tuple[int, ...] = ()
+    """Those that ended with commits, but without acknowledgements."""
     is_audited: bool = True
     """False for an invalid run that lacks records, such as those of a lost host."""
     acknowledged_lost: int | None = None
@@ -243,6 +245,7 @@ def build_report(
         stalled_shards=tuple(diagnosis.list_stalled_shards(directory, run, nodes, full_disks)),
         full_disks=full_disks,
         cut_off_nodes=cut_off_nodes,
+        withholding_shards=_list_withholding_shards(nodes, down_nodes),
         lost_scouts=_list_lost_scouts(nodes, down_nodes),
         pose_error_m=diagnosis.measure_pose_error(world, truth.visibility.frames, nodes),
         flight_causes=tuple(flight_causes),
@@ -287,6 +290,14 @@ def _count_deltas(history: History, statuses: Sequence[dict[str, Any]]) -> Delta
         sum(status.get("duplicates_suppressed", 0) for status in statuses),
         len(history.list_unanswered()),
     )
+
+
+def _list_withholding_shards(
+    nodes: Sequence[NodeSeries], down_nodes: Collection[str]
+) -> tuple[int, ...]:
+    records = (r for node in nodes if node.name not in down_nodes for r in node.final_records[-1:])
+    states = (item for record in records for item in record.status.get("shards", {}).items())
+    return tuple(sorted({int(shard) for shard, state in states if state.get("withholding")}))
 
 
 def _summarize_hot_tile(statuses: Sequence[dict[str, Any]]) -> HotTile:

@@ -98,6 +98,13 @@ def _describe_damage(report: Report) -> Iterator[str]:
         for stall in report.stalled_shards
     ]:
         yield f"STALLED SHARDS ({len(stalls)}): {_list_items(stalls, '; ')}."
+    if report.withholding_shards and report.deltas.unresolved:
+        shards = _list_items([f"shard {shard}" for shard in report.withholding_shards])
+        yield (
+            f"WITHHELD ACKNOWLEDGEMENTS: one collapse could destroy every copy of {shards}, so "
+            "the scouts kept deltas that the map already has. Bring a tablet into contact, or "
+            "land a replica on another floor."
+        )
     if report.cut_off_nodes:
         yield (
             f"CUT OFF: at the end, no relays joined {_list_items(report.cut_off_nodes)} to the "

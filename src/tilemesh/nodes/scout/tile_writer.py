@@ -233,10 +233,12 @@ class TileWriter(ABC, Generic[_Delta]):
         withheld = self._withheld[shard]
         if now < withheld.query_at or any(w.is_committed for w in self._list_shard_writes(shard)):
             return
-        idle_writes = {w.tile: w for w in reversed(withheld.writes) if w.tile not in self._writes}
-        for write in list(idle_writes.values())[
-            : _MAX_BATCH_TILE_COUNT if withheld.is_released else 1
-        ]:
+        idle_writes: dict[int, _Write[_Delta]] = {}
+        for write in withheld.writes:  # A tablet archives the oldest first.
+            if write.tile not in self._writes:
+                idle_writes.setdefault(write.tile, write)
+        query_count = _MAX_BATCH_TILE_COUNT if withheld.is_released else 1
+        for write in list(idle_writes.values())[:query_count]:
             withheld.writes.remove(write)
             self._writes[write.tile] = write
             self._transmit(now, write, sends_payload=False)

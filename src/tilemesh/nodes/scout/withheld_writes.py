@@ -26,8 +26,10 @@ class WithheldWrites(Generic[_Write]):
         return self.query_at == -math.inf
 
     def add_write(self, now: float, write: _Write) -> None:
-        """The answer to a new delta says as much as that to a query, and so postpones it."""
+        """A new delta postpones no query: a tablet may have archived the earlier ones."""
         self.writes.append(write)
+        if now < self.query_at < math.inf:
+            return
         interval_s = _MIN_QUERY_INTERVAL_S + _QUERY_INTERVAL_FRACTION * (now - self._withheld_at)
         self.query_at = now + min(interval_s, _MAX_QUERY_INTERVAL_S)
 

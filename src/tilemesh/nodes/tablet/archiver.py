@@ -2,11 +2,15 @@
 
 The tablet asks, so it alone sets the load. It uses spare air time, until a shard's backlog nears
 the limit at which its leader would refuse deltas, or half of the radio time has passed.
+
+A shard whose copies one collapse could destroy acknowledges only what a tablet has archived. It has
+priority, and is the only kind that is archived without a radio time.
 """
 
 import logging
 import math
 import sqlite3
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass
 from typing import Final
 
@@ -37,6 +41,8 @@ _PRIORITY_BACKLOG_FRACTION: Final = 0.5
 _QUERY_INTERVAL_S: Final = 15.0
 """The feed reveals most new entries sooner."""
 _CLOSED_QUERY_INTERVAL_S: Final = 2.0
+_SPREAD_DELAY_S: Final = 5.0
+"""Members in flight mostly spread within this time, which costs less than the log's transfer."""
 _VERIFY_INTERVAL_S: Final = 60.0
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +60,8 @@ class _ShardProgress:
     """The replica that has more entries to send."""
     miss_count: int = 0
     """Requests since the leader's last reply."""
+    withheld_at: float = math.inf
+    """Since when the shard has reported that it withholds its acknowledgements."""
 
 
 class Archiver:
@@ -69,7 +77,10 @@ class Archiver:
         self._budget_bytes, self._polled_at, self._verified_at = 0.0, now, now
         self._verify_archive(now)
 
-    def get_status(self) -> ArchiveStatus:
+    def get_status(self) -> ArchiveStatus | None:
+        """Return None without a radio time, since the replicas then keep their logs."""
+        if not self._context.plan.radio_time_s:
+            return None
         shards = self._shards.values()
         return ArchiveStatus(
             entry_count=sum(shard.end.index for shard in shards),
@@ -82,12 +93,20 @@ class Archiver:
         )
 
     def is_drained(self, now: float) -> bool:
-        return now >= self._context.plan.radio_end_s or not self.get_status().pending_count
+        status = self.get_status()
+        return now >= self._context.plan.radio_end_s or not (status and status.pending_count)
 
     def record_index(self, shard: int, index: int) -> None:
         """Note that the shard's log has reached `index`, which includes its epoch."""
         progress = self._shards[shard]
         progress.known_index = max(progress.known_index, remove_epoch(index))
+
+    def record_withholding(self, now: float, shards: Collection[int]) -> None:
+        for shard, progress in self._shards.items():
+            progress.withheld_at = min(progress.withheld_at, now) if shard in shards else math.inf
+
+    def list_unarchived_shards(self, shards: Iterable[int]) -> list[int]:
+        return [n for n in shards if self._shards[n].known_index > self._shards[n].end.index]
 
     def handle_reply(self, now: float, source: int, reply: ArchiveReply) -> None:
         """A late reply is archived too, but moves the position only if it continues from there."""
@@ -129,7 +148,7 @@ class Archiver:
         self._budget_bytes += bytes_per_s * (now - self._polled_at)
         self._budget_bytes = min(self._budget_bytes, bytes_per_s * _MAX_BURST_S)
         self._polled_at = now
-        shards = self._shards if has_spare_air_time else priority_shards
+        shards = self._shards if has_spare_air_time and plan.radio_time_s else priority_shards
         due_shards = [shard for shard in shards if self._is_due(now, shard)]
         due_shards.sort(key=lambda n: (n not in priority_shards, self._shards[n].requested_at))
         for shard in due_shards:
@@ -145,7 +164,8 @@ class Archiver:
         plan, progress = self._context.plan, self._shards[shard]
         backlog_bytes = _TYPICAL_ENTRY_BYTES * (progress.known_index - progress.end.index)
         return (
-            backlog_bytes > _PRIORITY_BACKLOG_FRACTION * compute_backlog_limit(plan, now)
+            now - progress.withheld_at > _SPREAD_DELAY_S
+            or backlog_bytes > _PRIORITY_BACKLOG_FRACTION * compute_backlog_limit(plan, now)
             or plan.radio_end_s - now < (plan.radio_time_s or 0) / 2
         )
 

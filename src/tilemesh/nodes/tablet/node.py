@@ -75,7 +75,7 @@ class Tablet(MeshNode):
         self._directory = ShardDirectory(context)
         self._stalls = StallMonitor(context, self._directory, self._views)
         self._restorer = ViewRestorer(context, self._directory, self._views)
-        self._archiver = Archiver(context, self._directory, now) if plan.radio_time_s else None
+        self._archiver = Archiver(context, self._directory, now)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
@@ -150,7 +150,7 @@ class Tablet(MeshNode):
                     self._feed.feeds[message.shard].request_deferred_views(now)
             case RegisterReply() | HolderAnnouncement():
                 self.operator_state.client.handle_message(now, source, message)
-            case ArchiveReply() if self._archiver:
+            case ArchiveReply():
                 self._archiver.handle_reply(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
@@ -190,8 +190,8 @@ class Tablet(MeshNode):
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now)
-        if self._archiver:
-            self._archiver.poll(now, self._feed.has_spare_air_time)
+        self._archiver.record_withholding(now, self._list_withholding_shards(now))
+        self._archiver.poll(now, self._feed.has_spare_air_time)
 
     def get_deadline(self) -> float:
         return min(self._mesh.get_deadline(), self._tick_s)
@@ -203,7 +203,7 @@ class Tablet(MeshNode):
         is_current = not self._store.is_loaded or self._feed.is_drained()
         is_current &= not (self._store.failure or self._restorer.list_deferred_tiles())
         is_current &= self.operator_state.is_drained(self._tick_s)
-        is_current &= not self._archiver or self._archiver.is_drained(self._tick_s)
+        is_current &= self._archiver.is_drained(self._tick_s)
         return {
             **super().get_status(),
             **self.operator_state.get_status(self._tick_s),
@@ -212,7 +212,7 @@ class Tablet(MeshNode):
             "storage_failure": self._store.failure,
             "stored_s": self._store.get_stored_time(),
             "view_bytes": self._view_bytes,
-            "archive": self._archiver.get_status() if self._archiver else None,
+            "archive": self._archiver.get_status(),
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
 
@@ -255,8 +255,16 @@ class Tablet(MeshNode):
                 self._times.record_observation(now, item.tile, item.observed_at)
         feed.record_batch(now, batch, deferred_tiles, is_stored)
         self._stalls.record_index(feed.tiles[0], batch.index)
-        if self._archiver:
-            self._archiver.record_index(batch.shard, batch.index)
+        self._archiver.record_index(batch.shard, batch.index)
+
+    def _list_withholding_shards(self, now: float) -> list[int]:
+        """The last status of a shard that has fallen silent says nothing of its copies."""
+        return [
+            shard
+            for shard, feed in self._feed.feeds.items()
+            if feed.status and feed.status.is_withholding
+            if now - (feed.contact_at or 0) < self._layout.silence_timeout_s
+        ]
 
     def _get_version(self, tile: int) -> int:
         return held.version if (held := self._views.get_name(tile)) else 0
@@ -332,12 +340,12 @@ class Tablet(MeshNode):
                 unverified_tiles=self._list_unverified_tiles(),
                 changed_cells=self._changes.changed_cells,
                 shard_synced_s=[feed.synced_at if feed else None for feed in shards],
-                withheld_shards=[
-                    n for n, f in feeds.items() if f.status and f.status.is_withholding
-                ],
+                withheld_shards=self._archiver.list_unarchived_shards(
+                    self._list_withholding_shards(now)
+                ),
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
-                archive=self._archiver.get_status() if self._archiver else None,
+                archive=self._archiver.get_status(),
             )
         )
         if self._store.status:

@@ -8,7 +8,6 @@ from collections.abc import Collection
 from typing import Final
 
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.raft.messages import MEMBER_COUNT
 
 _COLLAPSE_FLOOR_COUNT: Final = 2
 
@@ -16,9 +15,8 @@ _COLLAPSE_FLOOR_COUNT: Final = 2
 def is_spread(plan: MissionPlan, floors: Collection[int]) -> bool:
     """Return whether copies on `floors` are far enough apart for an acknowledgement.
 
-    With `placement = "same_floor"`, the plan accepts the loss of all. Among three replicas, that
-    loss leaves at most one, which cannot commit, so no scout could submit its samples again.
+    With `placement = "same_floor"`, the plan accepts the loss of all.
     """
-    if plan.placement == "same_floor" or len(plan.replica_ids) == MEMBER_COUNT:
+    if plan.placement == "same_floor":
         return True
     return max(floors) - min(floors) >= min(_COLLAPSE_FLOOR_COUNT, len(plan.floor_levels_m) // 2)

@@ -4,8 +4,9 @@ A delta is acknowledged once it is applied here, and every in-sync member has co
 to this leader after the request arrived and has not restarted since, as far as this leader knows.
 That the entry is committed is not enough: its other holders may have lost their disks.
 
-If those confirmations come from floors that one collapse can destroy, the answer is `WITHHELD`, for
-however long that lasts. Readers see the delta, and its scout keeps the samples.
+If those confirmations come from floors that one collapse can destroy, the answer is `WITHHELD`
+until they spread or a tablet has archived the entry. Readers see the delta meanwhile, and its scout
+keeps the samples.
 """
 
 import math
@@ -350,7 +351,8 @@ class WriteServer:
         self, now: float, client: int, delta: Submit | OutcomeQuery, outcome: OutcomeRecord
     ) -> None:
         """Every in-sync member has confirmed the entry, and reported its floor in that reply."""
-        status = Status.APPLIED if self.check_spread(now) else Status.WITHHELD
+        is_safe = self.check_spread(now) or self._archive_server.has_entry(outcome.index)
+        status = Status.APPLIED if is_safe else Status.WITHHELD
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
         version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.
         self._send_outcome(client, delta, status, version)

@@ -34,12 +34,12 @@ _TABLET_BYTES: Final = 100
 class ArchiveServer:
     def __init__(self, context: ReplicaContext, log: ShardLog, group: Group) -> None:
         self._context, self._log, self._group = context, log, group
-        self._archived_indices: dict[int, int] = {}
+        self._archived_ends: dict[int, LogPosition] = {}
         """By tablet, as of its last request. It falls if the tablet has lost its disk."""
 
     @property
     def nbytes(self) -> int:
-        return _TABLET_BYTES * len(self._archived_indices)
+        return _TABLET_BYTES * len(self._archived_ends)
 
     def is_closed(self, now: float) -> bool:
         """Return whether the radios are about to stop, so that the log takes no more commands."""
@@ -50,11 +50,19 @@ class ArchiveServer:
         backlog_bytes = self._log.estimate_bytes_after(self._find_archived_index())
         return backlog_bytes < compute_backlog_limit(self._context.plan, now)
 
+    def has_entry(self, index: int) -> bool:
+        """Return whether a tablet has synced this log up to `index`."""
+        log = self._log
+        return any(
+            index <= end.index <= log.last_index and log.get_term(end.index) == end.term
+            for end in self._archived_ends.values()
+        )
+
     def handle_request(self, now: float, tablet_id: int, request: ArchiveRequest) -> None:
         """A replica without a leader also sends uncommitted entries: some may be acknowledged."""
         log, group, previous = self._log, self._group, self._find_common_position(request)
         if previous is not None:
-            self._archived_indices[tablet_id] = previous.index
+            self._archived_ends[tablet_id] = previous
         is_connected = group.is_connected(now)
         last_index = log.commit_index if is_connected else log.last_index
         segment = Segment(log.group, LOG_START, (), 0)
@@ -75,7 +83,8 @@ class ArchiveServer:
 
     def _find_archived_index(self) -> int:
         """Prefer the tablets in contact. If none is, the backlog grows until the writes stop."""
-        indices, get_cost = self._archived_indices, self._context.mesh.estimate_cost
+        indices = {tablet_id: end.index for tablet_id, end in self._archived_ends.items()}
+        get_cost = self._context.mesh.estimate_cost
         connected = sorted((i for n, i in indices.items() if get_cost(n) < math.inf), reverse=True)
         return min(connected[:COPY_COUNT], default=max(indices.values(), default=0))
 
