@@ -21,7 +21,8 @@ Consensus, placement, storage and recovery.
 | [first-voters](decisions/first-voters.md) | Why a shard's first witnesses are not near its tiles |
 | [one-recovery-path](decisions/one-recovery-path.md) | One path for the operator's recovery |
 | [redo-log](decisions/redo-log.md) | A redo log beside the database replaces parity and page salvage |
-| [withheld-acknowledgements](decisions/withheld-acknowledgements.md) | Commit at once, and acknowledge only after the spread |
+| [withheld-acknowledgements](decisions/withheld-acknowledgements.md) | Commit at once, and acknowledge only after the spread or a tablet's archive |
+| [two-old-disks](decisions/two-old-disks.md) | A quorum allows for two old disks while a replica is silent |
 
 ## Bugs
 

@@ -96,7 +96,7 @@ class DisturbedSimulator(Simulator):
             return super().run()
 
     def _is_spread(self, plan, floors):
-        """After the faults, survivors whose true floors allow no spread acknowledge anyway.
+        """After the faults, survivors with no tablet and no possible spread acknowledge anyway.
 
         The case then drains, so every withheld delta is checked like any other.
         """
@@ -108,7 +108,8 @@ class DisturbedSimulator(Simulator):
         )
         true_floors = [plan.get_floor(positions.get_position(n, self.now)[2]) for n in survivor_ids]
         is_impossible = max(true_floors) - min(true_floors) < min(2, len(plan.floor_levels_m) // 2)
-        return is_impossible and self.now > self._message_faults_end_s
+        has_tablet = not self.injector.lost_ids.issuperset(plan.tablet_ids)
+        return is_impossible and not has_tablet and self.now > self._message_faults_end_s
 
     def run_interval(self):
         self.mission.links.cut_pairs = {
@@ -122,6 +123,7 @@ class DisturbedSimulator(Simulator):
             self._case.approves_recoveries
             or injector.allows_recovery
             or injector.recoverable_shards
+            or injector.lost_ids.intersection(self.mission.plan.replica_ids)
         ):
             self.operator.recover_shards()
         self._damage_records()

@@ -9,7 +9,8 @@ Any number of nodes may crash, pause or be cut off at once. Only these are held 
 
 A double loss is an exception to the first two. If every shard is healed and has five voters, two
 replicas are destroyed at once, or one is destroyed and one restarted. Progress is then required.
-Two restarts before a destroyed replica is replaced are not held back, but allow a recovery.
+Two restarts before a destroyed replica is replaced are not held back, but allow a recovery. So do
+two later ones, if both replicas could have decided with the destroyed ones alone.
 The tablet's destruction is never held back, and excuses no stall.
 
 Every case must make progress in every shard. Faults beyond the model set `allows_recovery` or

@@ -2,7 +2,7 @@
 
 from typer.testing import CliRunner
 
-from testbed.replication.stall_proof import needs_recovery
+from testbed.replication.stall_proof import may_hide_two_old_disks, needs_recovery
 from tilemesh.cli.main import app
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID
@@ -47,12 +47,11 @@ class Operator:
                     self.recovered_shards.add(shard)
 
     def _needs_recovery(self, shard):
-        """Nothing is proven while a surviving node is down or has closed its disk."""
+        """Nothing is proven while a surviving node is down or has closed its disk.
+
+        In a case that allows no recovery, only the rule for two old disks may stop a shard.
+        """
         simulator, groups = self._simulator, {}
-        if not (
-            simulator.injector.allows_recovery or shard in simulator.injector.recoverable_shards
-        ):
-            return False
         voter_ids = set(range(simulator.mission.plan.replica_count + 1))
         for node_id in voter_ids - simulator.injector.lost_ids:
             if simulator.injector.is_down(node_id):
@@ -64,4 +63,6 @@ class Operator:
                 groups[node_id] = node._witness.groups[shard]
             elif node_id != TABLET_ID and shard in node._service._shards:
                 groups[node_id] = node._service._shards[shard].group
-        return needs_recovery(groups)
+        injector = simulator.injector
+        is_allowed = injector.allows_recovery or shard in injector.recoverable_shards
+        return needs_recovery(groups) if is_allowed else may_hide_two_old_disks(groups)

@@ -89,7 +89,7 @@ HEALING_PLANTS = {
     "old_voters_ignored": (
         quorum,
         "is_quorum",
-        lambda configuration, responders: quorum.is_quorum_of(
+        lambda configuration, responders, _: quorum.is_quorum_of(
             configuration.voters,
             {responder.node_id: responder for responder in responders},
             configuration.reserves,
@@ -123,6 +123,7 @@ SEAL_PLANTS = {
 }
 
 OLD_DISKS_PLANT = (Election, "has_committed_entries", ignore_silent_member)
+ONE_OLD_DISK_PLANT = (quorum, "tolerates_two_old_disks", lambda *_: True)
 NO_SPREAD_PLANT = (WriteServer, "check_spread", lambda self, now: True)
 
 FORGETFUL_TABLET_PLANT = (witness._WitnessLog, "save_record", lambda self: None)

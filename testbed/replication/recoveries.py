@@ -6,7 +6,7 @@ from unittest import mock
 import msgspec
 from typer.testing import CliRunner
 
-from testbed.replication.clients import Client
+from testbed.replication.clients import Client, create_read
 from testbed.replication.cluster import start_cluster
 from testbed.replication.damage import FileDisk
 from tilemesh.cli.main import app
@@ -40,6 +40,19 @@ def send_recovery(cluster, recovery):
 
 def recover_shard(cluster, gone=()):
     send_recovery(cluster, create_recovery(cluster, gone))
+
+
+def recover_stalled_shard(cluster, gone, delta_count):
+    """Check that the shard waits for the operator, and then has its deltas and takes another."""
+    cluster.run_for(120)
+    assert not any(group.leader for group in cluster.list_groups().values())
+    recover_shard(cluster, gone)
+    cluster.run_until(cluster.find_leader, 120)
+    client = Client(cluster)
+    (reply,) = client.send_request(cluster.find_leader(), create_read(min_index=None))
+    version = reply.view.version
+    assert remove_epoch(version) == delta_count
+    assert client.write_delta(50, base_version=version).version == version + 1
 
 
 def invoke_recover(cluster, path, *arguments, answer=None):

@@ -19,7 +19,7 @@ from testbed.replication.cluster import Cluster
 from testbed.replication.copies import stall_applies
 from testbed.replication.fakes import create_plan, zero_redo_log
 from testbed.replication.healing import survives_two_losses
-from testbed.replication.stall_proof import needs_recovery
+from testbed.replication.stall_proof import may_hide_two_old_disks, needs_recovery
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.protocol.messages import Outcome, Status
 from tilemesh.protocol.mission import TABLET_ID
@@ -113,9 +113,14 @@ class FaultSearch:
         return self.counts
 
     def _has_lost_every_proof(self):
-        """Return whether one of three members is destroyed, and both others restarted unsealed."""
+        """Return whether restarted replicas could have old disks, which only a destroyed one shows.
+
+        Either they are the other two members of an unsealed log, or may have decided with it.
+        """
 
         def lacks_proof(groups):
+            if self.destroyed and may_hide_two_old_disks(groups):
+                return True
             newest = max((g.log.configuration for g in groups.values()), key=lambda c: c.version)
             members = [v for v in newest.list_in_sync_voters() if v.node_id not in self.destroyed]
             return (len(newest.in_sync), len(members), newest.sealed_end) == (3, 2, None) and all(
@@ -620,7 +625,62 @@ class OldDiskSearch(FaultSearch):
         return None
 
 
-SEARCH_TYPES = (FaultSearch, SlowApplySearch, HealingSearch, ForkSearch, SealSearch, OldDiskSearch)
+class RevivalSearch(FaultSearch):
+    """Two disks return to an earlier configuration, beside the voters that missed the later."""
+
+    replica_counts = (3, 3, 5, 7, 9)
+
+    def _get_fault_weights(self):
+        return {self._revive_configuration: 1}
+
+    def _revive_configuration(self, _):
+        cluster, choose = self.cluster, self.random
+        if self.unrecovered or not self._is_calm():
+            return False
+        configuration = cluster.get_configuration()
+        third, *old_ids = choose.sample(configuration.members, 3)
+        voter_ids = configuration.list_voter_ids()
+        if len(cluster.replicas) == 3:  # The earlier configuration has two members in sync.
+            cluster.cut_links = cluster.list_boundary_links({third})
+            cluster.run_for(choose.uniform(10, 30))
+            informed_ids = {third}
+        else:
+            witness_ids = sorted(set(voter_ids) - {third, *old_ids, TABLET_ID})
+            informed_ids = set(choose.sample(witness_ids, len(voter_ids) // 2 - 1))
+        images = {n: cluster.replicas[n].disk.create_image() for n in old_ids}
+        cluster.cut_links = cluster.list_boundary_links({*old_ids, *informed_ids})
+        cluster.run_for(choose.uniform(20, 40))
+        if is_revived := all(self._has_copy_on(informed_ids, s, old_ids) for s in self.shards):
+            cluster.cut_links = cluster.list_boundary_links(informed_ids)
+            for node_id, image in images.items():
+                self.unrecovered[node_id] = "rollback", cluster.now
+                cluster.replace_disk(node_id, image)
+                self._restart_later(node_id)
+            cluster.run_for(choose.uniform(20, 40))
+        cluster.cut_links.clear()
+        return is_revived
+
+    def _has_copy_on(self, node_ids, shard, old_ids):
+        """Return whether the rollback of `old_ids` leaves a copy of every committed entry."""
+        groups = self.cluster.list_groups(shard)
+        leader = self.cluster.find_leader(shard)
+        return leader in (*node_ids, *old_ids) and all(
+            not group.log.configuration.previous_voters
+            and not node_ids.isdisjoint(group.log.configuration.in_sync)
+            for node_id in (leader, *old_ids)
+            if (group := groups.get(node_id))
+        )
+
+
+SEARCH_TYPES = (
+    FaultSearch,
+    SlowApplySearch,
+    HealingSearch,
+    ForkSearch,
+    SealSearch,
+    OldDiskSearch,
+    RevivalSearch,
+)
 
 
 def run_seeds(first_seed, seed_count, search_type=FaultSearch):

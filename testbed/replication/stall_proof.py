@@ -4,22 +4,69 @@ The proof uses the rules of docs/replication.md and none of the product's quorum
 rule there causes a stall that is reported.
 """
 
+import itertools
+
+_MAX_ASKED_COUNT = 8
+"""In a larger swarm, some replica is no voter, and is never asked."""
+
+
+def is_majority(nodes, voters, reserves):
+    counts = 2 * len(nodes.intersection(voters)), 2 * len(nodes.intersection(reserves))
+    return counts > (len(voters), len(reserves))
+
+
+def list_intact(nodes, incarnations):
+    copies = {(each.node_id, each.copy_id) for each in incarnations.values()}
+    return {node for node in nodes if (node.node_id, node.copy_id) in copies}
+
+
+def list_voter_sets(groups):
+    """Return the voters and the reserves of the newest configuration, and its previous ones."""
+    newest = find_newest_configuration(groups)
+    pairs = (newest.voters, newest.reserves), (newest.previous_voters, newest.previous_reserves)
+    return [(voters, reserves) for voters, reserves in pairs if voters]
+
+
+def find_newest_configuration(groups):
+    return max((group.log.configuration for group in groups.values()), key=lambda c: c.version)
+
 
 def has_quorum(voters, reserves, incarnations):
     """Return whether `incarnations`, by node id, share a current disk with every majority.
 
     Any one restarted node may have an old disk.
     """
-
-    def is_majority(nodes):
-        counts = 2 * len(nodes.intersection(voters)), 2 * len(nodes.intersection(reserves))
-        return counts > (len(voters), len(reserves))
-
     named = {*voters, *reserves}
-    copies = {(each.node_id, each.copy_id) for each in incarnations.values()}
-    intact = {node for node in named if (node.node_id, node.copy_id) in copies}
+    intact = list_intact(named, incarnations)
     restarted = intact.difference(incarnations.values())
-    return is_majority(intact) and not any(is_majority(named - intact | {n}) for n in restarted)
+    return is_majority(intact, voters, reserves) and not any(
+        is_majority(named - intact | {node}, voters, reserves) for node in restarted
+    )
+
+
+def may_hide_two_old_disks(groups):
+    """Return whether two restarted replicas may have forgotten a decision with the absent nodes.
+
+    One of the two may have lost its state. `groups` is as in `needs_recovery`.
+    """
+    if not groups or any(group.leader for group in groups.values()):
+        return False
+    replica_ids = set(next(iter(groups.values()))._host.plan.replica_ids)
+    if len(replica_ids) <= _MAX_ASKED_COUNT and replica_ids <= groups.keys():
+        return False
+    incarnations = {node_id: group.log.incarnation for node_id, group in groups.items()}
+    for voters, reserves in list_voter_sets(groups):
+        named = {*voters, *reserves}
+        intact = list_intact(named, incarnations)
+        emptied = {node for node in named - intact if node.node_id in groups}
+        restarted = intact.difference(incarnations.values())
+        suspects = emptied | {n for n in restarted if n.nonce and n.node_id in replica_ids}
+        if len(emptied) < 2 and any(
+            emptied <= {*pair} and is_majority(named - intact | {*pair}, voters, reserves)
+            for pair in itertools.combinations(suspects, 2)
+        ):
+            return True
+    return False
 
 
 def has_complete_log(configuration, logs):
@@ -43,12 +90,7 @@ def needs_recovery(groups):
         return False
     logs = {node_id: group.log for node_id, group in groups.items()}
     incarnations = {node_id: log.incarnation for node_id, log in logs.items()}
-    newest = max((log.configuration for log in logs.values()), key=lambda each: each.version)
-    voter_sets = (
-        (newest.voters, newest.reserves),
-        (newest.previous_voters, newest.previous_reserves),
-    )
-    return not (
-        all(has_quorum(voters, reserves, incarnations) for voters, reserves in voter_sets if voters)
-        and has_complete_log(newest, logs)
+    return may_hide_two_old_disks(groups) or not (
+        all(has_quorum(*voter_set, incarnations) for voter_set in list_voter_sets(groups))
+        and has_complete_log(find_newest_configuration(groups), logs)
     )

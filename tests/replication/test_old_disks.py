@@ -4,7 +4,7 @@ import pytest
 
 from testbed.replication.clients import Client, create_read, create_submit
 from testbed.replication.cluster import start_cluster
-from testbed.replication.recoveries import recover_shard
+from testbed.replication.recoveries import recover_stalled_shard
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.raft.leader import WITNESS_NOTICE_INTERVAL_S
@@ -67,21 +67,39 @@ def test_two_old_disks_with_an_earlier_configuration_of_three_members_wait_for_t
     assert read_version(cluster) == 2
 
 
-def test_three_of_eight_voters_with_a_member_are_destroyed_while_all_others_restart():
+def test_two_old_disks_with_an_earlier_configuration_of_two_members_wait_for_the_third():
+    cluster = start_cluster(has_tablet=True)
+    client = Client(cluster)
+    client.write_versions(1)
+    cluster.crash_replica(3)
+    cluster.run_for(40)
+    assert cluster.get_configuration().in_sync == (1, 2)
+    images = {n: cluster.replicas[n].disk.create_image() for n in (1, 2)}
+    cluster.isolate_replica(TABLET_ID)
+    cluster.start_all().run_until(cluster.is_healthy, 60)
+    assert client.write_delta(50, base_version=1).version == 2
+    cluster.isolate_replica(3)
+    for node_id, image in images.items():
+        cluster.replace_disk(node_id, image)
+        cluster.start_replica(node_id)
+    cluster.cut_links = cluster.list_boundary_links({3})
+    cluster.run_for(200)
+    assert cluster.find_leader() is None
+    cluster.cut_links.clear()
+    assert read_version(cluster) == 2
+
+
+@pytest.mark.parametrize("member_ids", [{1}, set()], ids=str)
+def test_three_of_eight_voters_are_destroyed_while_all_others_restart(member_ids):
     cluster = start_cluster(9)
     Client(cluster).write_versions(2)
-    destroyed = {1, *cluster.get_configuration().list_voter_ids()[-2:]}
+    destroyed = {*member_ids, *cluster.get_configuration().list_voter_ids()[len(member_ids) - 3 :]}
     for node_id in cluster.replicas:
         (cluster.replace_disk if node_id in destroyed else cluster.crash_replica)(node_id)
     for node_id in cluster.replicas.keys() - destroyed:
         cluster.start_replica(node_id)
-    cluster.run_for(120)
-    assert cluster.find_leader() is None
-    recover_shard(cluster, destroyed)
+    recover_stalled_shard(cluster, destroyed, 2)
     cluster.run_until(cluster.is_healed, 120)
-    version = read_version(cluster)
-    assert remove_epoch(version) == 2
-    assert Client(cluster).write_delta(50, base_version=version).version == version + 1
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -102,6 +120,7 @@ def test_two_restarted_members_ask_the_operator_about_a_destroyed_third(seed):
 
 @pytest.mark.parametrize("damaged_id", [1, 2])
 def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damaged_id):
+    """The third replica returns empty, and only shows that it holds no later delta."""
     cluster = start_cluster(has_tablet=True)
     client = Client(cluster)
     client.write_versions(2)
@@ -114,8 +133,7 @@ def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damag
     disk = cluster.replicas[damaged_id].disk
     disk.database.execute("UPDATE shards SET record = zeroblob(20)")
     disk.sync()
-    for node_id in (1, 2):
-        cluster.start_replica(node_id)
+    cluster.start_all()
     assert read_version(cluster) >= 2
 
 

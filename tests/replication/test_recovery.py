@@ -3,7 +3,11 @@ import pytest
 from testbed.replication.clients import Client, Writer, create_submit
 from testbed.replication.cluster import Cluster, start_cluster
 from testbed.replication.fakes import create_plan
-from testbed.replication.mutations import FORGETFUL_TABLET_PLANT, FORMER_VOTER_PLANT
+from testbed.replication.mutations import (
+    FORGETFUL_TABLET_PLANT,
+    FORMER_VOTER_PLANT,
+    ONE_OLD_DISK_PLANT,
+)
 from tilemesh.protocol.messages import Redirect, Status
 from tilemesh.protocol.mission import TABLET_ID
 
@@ -232,6 +236,8 @@ def roll_back_former_voters():
 
 
 def test_former_voters_with_old_disks_revive_no_old_configuration(monkeypatch):
+    """The rule for two old disks would stop these two as well, but not a third."""
+    monkeypatch.setattr(*ONE_OLD_DISK_PLANT)
     roll_back_former_voters()
     monkeypatch.setattr(*FORMER_VOTER_PLANT)
     with pytest.raises(AssertionError, match="lacks a committed entry"):

@@ -6,6 +6,7 @@ from testbed.replication.mutations import (
     HEALING_PLANTS,
     NO_SPREAD_PLANT,
     OLD_DISKS_PLANT,
+    ONE_OLD_DISK_PLANT,
     PLANTS,
     SEAL_PLANTS,
     SLOW_APPLY_PLANTS,
@@ -15,6 +16,7 @@ from testbed.replication.search import (
     ForkSearch,
     HealingSearch,
     OldDiskSearch,
+    RevivalSearch,
     SealSearch,
     SlowApplySearch,
     run_seeds,
@@ -98,8 +100,21 @@ def test_two_old_disks_break_no_promise():
 
 def test_search_catches_an_election_without_the_third_member(monkeypatch):
     monkeypatch.setattr(*OLD_DISKS_PLANT)
+    monkeypatch.setattr(*ONE_OLD_DISK_PLANT)  # That rule would hide the plant in small swarms.
     with pytest.raises(AssertionError, match=r"lacks a committed entry|diverged|backward"):
         run_seeds(0, 12, OldDiskSearch)
+
+
+def test_two_old_disks_revive_no_earlier_configuration():
+    assert run_seeds(0, 12, RevivalSearch)["revive_configuration"] > 8
+
+
+@pytest.mark.parametrize("replica_count", [3, 5, 9])
+def test_search_catches_a_quorum_that_allows_for_one_old_disk(replica_count, monkeypatch):
+    monkeypatch.setattr(*ONE_OLD_DISK_PLANT)
+    monkeypatch.setattr(RevivalSearch, "replica_counts", (replica_count,))
+    with pytest.raises(AssertionError, match="lacks a committed entry"):
+        run_seeds(0, 12, RevivalSearch)
 
 
 def test_no_partition_forks_a_shard():
@@ -121,6 +136,8 @@ def test_search_catches_a_planted_bug_in_the_seal(name, monkeypatch):
 @pytest.mark.parametrize("name", HEALING_PLANTS)
 def test_search_catches_a_planted_bug_in_a_change_of_voters(name, monkeypatch):
     monkeypatch.setattr(*HEALING_PLANTS[name])
+    if HEALING_PLANTS[name][1] in ("is_quorum_of", "is_intact"):  # The second rule would hide them.
+        monkeypatch.setattr(*ONE_OLD_DISK_PLANT)
     search_types = {
         "in_sync_before_catching_up": HealingSearch,
         "restarted_candidate_unchecked": HealingSearch,

@@ -90,13 +90,17 @@ def test_two_witnesses_are_destroyed_and_a_member_restarts(has_tablet, delay_s, 
     wait_for_acknowledgement(cluster, writer)
 
 
-def test_three_witnesses_of_eight_voters_are_destroyed_while_all_others_restart():
+@pytest.mark.parametrize(("destroyed_count", "restarted_count"), [(2, 7), (3, 1)])
+def test_witnesses_of_eight_voters_are_destroyed_while_others_restart(
+    destroyed_count, restarted_count
+):
     cluster, writer = start_writing(9)
     configuration = cluster.get_configuration()
-    destroyed = set(sorted({*configuration.list_voter_ids()} - {*configuration.members})[-3:])
+    witness_ids = sorted({*configuration.list_voter_ids()} - {*configuration.members})
+    destroyed = set(witness_ids[-destroyed_count:])
     for node_id in destroyed:
         cluster.replace_disk(node_id)
-    restart_nodes(cluster, cluster.replicas.keys() - destroyed)
+    restart_nodes(cluster, sorted(cluster.replicas.keys() - destroyed)[:restarted_count])
     wait_for_acknowledgement(cluster, writer)
 
 
@@ -180,7 +184,7 @@ def test_copies_through_one_congested_radio_depose_no_leader(seed, bytes_per_s, 
 
 def test_congested_radio_exposes_a_leader_that_times_out_its_copies(monkeypatch):
     time_out_slow_copy(monkeypatch)
-    with pytest.raises(AssertionError, match="not reached within 220 s"):
+    with pytest.raises(AssertionError, match=r"not reached within 220 s|elections"):
         test_copies_through_one_congested_radio_depose_no_leader(0, 600, 220)
 
 

@@ -58,14 +58,12 @@ def test_congested_leader_backs_off_and_keeps_a_member_whose_replies_are_lost():
     assert cluster.get_configuration() == configuration
 
 
-def test_leader_with_a_lossy_link_is_replaced_at_once_if_clients_wait():
+def test_leader_is_replaced_at_once_if_clients_wait():
     cluster = start_cluster(replica_count=5)
     for _ in range(5):
         Writer(cluster)
     cluster.run_for(30)
     leader = cluster.find_leader()
-    for follower in cluster.list_followers():
-        cluster.replicas[follower].service._context.detector.record_loss(cluster.now, leader)
     cluster.replace_disk(leader)
     cluster.run_until(cluster.find_leader, 10)
 

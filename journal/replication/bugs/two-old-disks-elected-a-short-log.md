@@ -29,6 +29,8 @@ If the third member is silent and no witness has heard of the last commits, the 
 destruction and a power cut, where they must resume. Only making a witness confirm every write would tell the two apart, and its
 disk could be old too.
 
+The members now wait without a timeout, and [the quorum allows for both disks](../decisions/two-old-disks.md).
+
 ## Tests
 
 A rerun of the first case on real processes kept all 366 acknowledged deltas.

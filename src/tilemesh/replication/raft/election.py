@@ -7,7 +7,7 @@ from tilemesh.network.requests import RetrySchedule
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
-from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
+from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Configuration, Vote, VoteRequest
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -32,12 +32,18 @@ def has_sealed_entries(log: AnyLog) -> bool:
     return index <= log.last_index and log.get_term(index) == term
 
 
+def list_counted_ids(host: Host, configuration: Configuration) -> list[int]:
+    """Return the participants, and all replicas of a small swarm, since a quorum may need them."""
+    replica_ids = host.plan.replica_ids if len(host.plan.replica_ids) <= MAX_VOTER_COUNT else ()
+    return sorted({*configuration.list_participant_ids(), *replica_ids})
+
+
 def list_recipient_ids(host: Host, configuration: Configuration) -> list[int]:
-    """Return the voters, and the reserves that have a route. The others may be gone for good."""
+    """Return the voters, and the others that count and have a route. They may be gone for good."""
     voter_ids = configuration.list_voter_ids()
     return [
         node_id
-        for node_id in configuration.list_participant_ids()
+        for node_id in list_counted_ids(host, configuration)
         if node_id in voter_ids or host.mesh.estimate_cost(node_id) < math.inf
     ]
 
@@ -99,9 +105,14 @@ class Election:
     def is_won(self) -> bool:
         return self.has_quorum() and self.has_committed_entries()
 
+    def lacks_proof(self) -> bool:
+        """Return whether a majority has voted, but old disks among it may hide a longer log."""
+        senders = [vote.sender for vote in self.votes.values()]
+        return quorum.is_quorum(self._log.configuration, senders, ()) and not self.is_won()
+
     def has_quorum(self) -> bool:
         senders = [vote.sender for vote in self.votes.values()]
-        return quorum.is_quorum(self._log.configuration, senders)
+        return quorum.is_quorum(self._log.configuration, senders, self._host.plan.replica_ids)
 
     def has_committed_entries(self) -> bool:
         """After a restart the disk may be old, so the log must be as recent as a current one.

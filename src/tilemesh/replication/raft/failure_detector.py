@@ -19,6 +19,9 @@ CONTACT_TIMEOUT_S: Final = 8.0
 """The least time for which a replica with signs of life may leave a group's requests unanswered."""
 
 _CONTACT_REPLY_TIMEOUT_COUNT: Final = 4
+_NEEDED_REPLY_TIMEOUT_COUNT: Final = 2
+_MAX_NEEDED_TIMEOUT_S: Final = 12.0
+"""For the one member on which clients wait. Its replacement takes about as long again."""
 _NEIGHBOUR_CONTACT_TIMEOUT_S: Final = 32.0
 """A route outlives its replica, but a replica whose frames arrive is only slow."""
 _MIN_DOWN_ABSENCE_S: Final = 3.0
@@ -28,7 +31,7 @@ _MAX_SILENCE_TIMEOUT_S: Final = 3.0
 _GONE_TIMEOUT_COUNT: Final = 4
 _GONE_ABSENCE_S: Final = 10.5
 _NEEDED_ABSENCE_S: Final = 4.0
-"""A member for which clients wait is gone after this long, unless its link is known to be poor."""
+"""A replica whose removal is needed is gone after this long, if it is down and nobody hears it."""
 _MAX_OUTAGE_S: Final = 12.0
 """A longer one was a fault, and says nothing of the link."""
 _OUTAGE_MARGIN: Final = 1.25
@@ -72,8 +75,6 @@ class _Peer:
     queried_s: float = -math.inf
     indirect_contact_s: float = -math.inf
     """When another replica last reported that it had heard this one during an outage."""
-    loss_s: float = -math.inf
-    """When it last answered only after a retry."""
     outage_s: float = 0.0
     outage_end_s: float = -math.inf
     """With `outage_s`: the longest recent time for which it was asked and silent, and yet alive."""
@@ -141,15 +142,19 @@ class FailureDetector:
     def _has_indirect_contact(self, now: float, replica: int) -> bool:
         return now - self._peers[replica].indirect_contact_s < _INDIRECT_CONTACT_TIMEOUT_S
 
-    def record_loss(self, now: float, replica: int) -> None:
-        self._peers[replica].loss_s = now
-
-    def is_unresponsive(self, now: float, replica: int, waiting_s: float) -> bool:
+    def is_unresponsive(
+        self, now: float, replica: int, waiting_s: float, *, is_needed: bool = False
+    ) -> bool:
         """Return whether to give up on a request that has been unanswered since `waiting_s`."""
         if now - waiting_s <= CONTACT_TIMEOUT_S or self._has_indirect_contact(now, replica):
             return False
-        timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * self._timers.get_timeout_s(replica)
-        if self._mesh.get_last_heard(replica) > waiting_s:
+        attempt_s = self._timers.get_timeout_s(replica)
+        is_heard = self._mesh.get_last_heard(replica) > waiting_s
+        if is_needed and not is_heard:
+            timeout_s = min(_NEEDED_REPLY_TIMEOUT_COUNT * attempt_s, _MAX_NEEDED_TIMEOUT_S)
+            return now - waiting_s > timeout_s * self._mesh.get_retry_factor()
+        timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * attempt_s
+        if is_heard:
             timeout_s = max(
                 timeout_s, self._timers.scale_timeout_by_load(_NEIGHBOUR_CONTACT_TIMEOUT_S)
             )
@@ -172,14 +177,14 @@ class FailureDetector:
     def get_suspicion(
         self, now: float, replica: int, *, is_witness: bool = False, is_needed: bool = False
     ) -> Suspicion:
-        """A group can spare a witness for longer, and a member for less while clients wait."""
+        """A group can spare a witness for longer, and any replica for less if `is_needed`."""
         peer, absence_s = self._peers[replica], self.measure_absence(now, replica)
         delay_factor = _WITNESS_DELAY_FACTOR if is_witness else 1
         outage_s = _measure_outage(peer, now, absence_s)
         if absence_s > _MIN_DOWN_ABSENCE_S and self._exceeds_attempts(now, replica, outage_s, 1):
             if self._has_indirect_contact(now, replica):
                 return Suspicion.DOWN
-            if is_needed and not is_witness and now - peer.loss_s > _OUTAGE_HALF_LIFE_S:
+            if is_needed:
                 is_gone = self._exceeds_timeout(replica, absence_s, _NEEDED_ABSENCE_S)
             else:
                 is_gone = absence_s > _GONE_ABSENCE_S and self._exceeds_attempts(

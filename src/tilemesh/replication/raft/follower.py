@@ -60,12 +60,18 @@ class Follower:
                 self.nbytes -= self._count_bytes(early_append)
                 self._store_entries(early_append)
 
+    @property
+    def is_waiting(self) -> bool:
+        """Whether a client, an entry or a configuration waits for the leader."""
+        log = self._log
+        awaits_commit = log.commit_index < self.match_index or log.configuration.previous_voters
+        return bool(awaits_commit) or self.has_waiting_client
+
     def needs_probe(self, now: float) -> bool:
-        log, detector, quiet_s = self._log, self._host.detector, now - self.contact_s
+        detector, quiet_s = self._host.detector, now - self.contact_s
         if quiet_s < RECENT_CONTACT_S:
             return False
-        awaits_commit = log.commit_index < self.match_index or log.configuration.previous_voters
-        is_waiting = bool(awaits_commit) or self.has_waiting_client
+        is_waiting = self.is_waiting
         interval_s = MAX_COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
         return (
             quiet_s > interval_s + RECENT_CONTACT_S
@@ -80,7 +86,7 @@ class Follower:
         detector = self._host.detector
         return now > self.asked_s and (
             detector.get_suspicion(now, self.leader) >= Suspicion.DOWN
-            or detector.is_unresponsive(now, self.leader, self.asked_s)
+            or detector.is_unresponsive(now, self.leader, self.asked_s, is_needed=self.is_waiting)
         )
 
     def send_reply(self) -> None:

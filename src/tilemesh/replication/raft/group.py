@@ -43,6 +43,7 @@ _VOTE_TIMEOUT_S: Final = 6.0
 _SLOW_VOTE_TIMEOUT_S: Final = 15.0
 _WITNESS_DEFERRAL_S: Final = 40.0
 _MIN_PROBE_INTERVAL_S: Final = 1.0
+_WAITING_PROBE_INTERVAL_S: Final = 3.0
 _MAX_PROBE_INTERVAL_S: Final = 8.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 3.0
 _LATER_EPOCH_TIMEOUT_S: Final = 30.0
@@ -133,9 +134,8 @@ class Group:
         if poll is None or now - self._leaderless_s < _VOTE_TIMEOUT_S:
             return False
         others = set(self.log.configuration.in_sync) - poll.votes.keys()
-        is_unproven = poll.has_quorum() and not poll.has_committed_entries()
         return (
-            is_unproven
+            poll.lacks_proof()
             and bool(others)
             and all(detector.get_suspicion(now, member) >= Suspicion.DOWN for member in others)
         )
@@ -386,6 +386,9 @@ class Group:
             timers, interval_s = self._host.timers, _MIN_PROBE_INTERVAL_S
             if self._host.is_radio_busy():
                 interval_s = timers.get_timeout_s(follower.leader)
+            if follower.is_waiting:  # Several attempts must precede its shorter timeout.
+                factor = self._host.mesh.get_retry_factor()
+                interval_s = min(interval_s, _WAITING_PROBE_INTERVAL_S * factor)
             self._probe_s = now + max(interval_s, timers.get_backoff_s(now - follower.asked_s))
             self._send_probe(now, follower.leader)
 

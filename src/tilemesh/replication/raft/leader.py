@@ -7,6 +7,7 @@ from typing import Any, Final, NamedTuple
 
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.replication.raft import quorum
+from tilemesh.replication.raft.election import list_counted_ids
 from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
@@ -41,6 +42,7 @@ _MAX_JOIN_DELAY_S: Final = 1.5
 _RECENT_FRAME_S: Final = 4.0
 _SUSPECT_RETRY_S: Final = 0.4
 """Many attempts tell loss from death."""
+_FLOOR_POLL_INTERVAL_S: Final = 8.0
 _CONTACT_QUERY_COUNT: Final = 2
 _QUORUM_TIMEOUT_S: Final = 40.0
 _TRANSFER_TIMEOUT_S: Final = 2.5
@@ -193,7 +195,11 @@ class Leader:
         """A slow follower is neither late nor unresponsive, as long as it replies."""
         progress = self.followers[replica]
         asked_s = max(progress.waiting_s, progress.replied_s)
-        return self._host.detector.is_unresponsive(now, replica, asked_s)
+        is_needed = progress.incarnation in self._awaited and any(
+            self.followers[voter.node_id].match_index > progress.match_index
+            for voter in self._awaited
+        )
+        return self._host.detector.is_unresponsive(now, replica, asked_s, is_needed=is_needed)
 
     def may_reply(self, now: float, replica: int) -> bool:
         """No successor would fare better in a congested mesh, so a route earns much more time."""
@@ -209,7 +215,8 @@ class Leader:
         others = [
             p.incarnation for n, p in self.followers.items() if p.incarnation and predicate(n)
         ]
-        return quorum.is_quorum(self._log.configuration, [self._log.incarnation, *others])
+        responders = [self._log.incarnation, *others]
+        return quorum.is_quorum(self._log.configuration, responders, self._host.plan.replica_ids)
 
     def record_incarnation(self, incarnation: Incarnation) -> None:
         """What another incarnation of that replica has confirmed no longer counts."""
@@ -239,8 +246,6 @@ class Leader:
             return
         progress.incarnation = sender
         is_copying = bool(progress.in_flight)
-        if progress.is_retrying:
-            self._host.detector.record_loss(now, source)
         round_trip_s = progress.handle_reply(now, reply)
         if round_trip_s is not None and (source in configuration.in_sync or not is_copying):
             self._host.timers.record_round_trip(source, round_trip_s)
@@ -276,7 +281,7 @@ class Leader:
         for follower, progress in self.followers.items():
             is_unconfirmed = progress.replied_round == progress.sent_round < self._released_round
             if (
-                progress.is_probe_due
+                (progress.is_probe_due and not self._awaits_configuration(follower))
                 or self._needs_configuration(follower)
                 or (is_unconfirmed and progress.incarnation in self._awaited)
             ):
@@ -291,7 +296,8 @@ class Leader:
     def poll_followers(self, now: float, max_age_s: float) -> None:
         """Ask those for a reply that have not been asked within `max_age_s`."""
         for follower, progress in self.followers.items():
-            if progress.waiting_s == math.inf and now - progress.sent_s > max_age_s:
+            is_due = progress.waiting_s == math.inf and now - progress.sent_s > max_age_s
+            if is_due and not self._awaits_configuration(follower):
                 self._send_append(now, [follower], ())
 
     def run_timers(self, now: float) -> None:
@@ -314,6 +320,10 @@ class Leader:
                 self._send_append(now, [follower], ())
             elif progress.is_disk_impaired and now - progress.sent_s > poll_interval_s:
                 self._send_append(now, [follower], ())  # Only a reply shows its recovery.
+            elif (
+                is_member and now - max(progress.sent_s, self.withheld_at) > _FLOOR_POLL_INTERVAL_S
+            ):
+                self._send_append(now, [follower], ())  # Only a reply shows its floor.
             elif now - max(progress.sent_s, progress.heartbeat_s) > poll_interval_s:
                 self._send_heartbeat(now, follower)
         self._notify_witness(now)
@@ -438,6 +448,15 @@ class Leader:
         is_optional = follower not in in_sync and len(in_sync) == MEMBER_COUNT and self.is_stored(0)
         return TrafficClass.CATCH_UP if is_optional else TrafficClass.REPLICATION
 
+    def _awaits_configuration(self, follower: int) -> bool:
+        """This leader's first configuration follows within seconds, and probes a witness too."""
+        configuration = self._log.configuration
+        return (
+            configuration.term < self._log.term
+            and self.followers[follower].role is Role.WITNESS
+            and configuration.get_voter(follower) is not None
+        )
+
     def _needs_configuration(self, follower: int) -> bool:
         configuration = self._log.configuration
         progress = self.followers[follower]
@@ -445,7 +464,7 @@ class Leader:
         return (
             progress.sent_sequence < configuration.sequence
             and configuration.term == self._log.term
-            and (is_invited or follower in configuration.list_participant_ids())
+            and (is_invited or follower in list_counted_ids(self._host, configuration))
         )
 
     def _read_batch(

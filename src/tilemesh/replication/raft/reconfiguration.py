@@ -21,6 +21,7 @@ from tilemesh.replication.raft.messages import (
     MEMBER_COUNT,
     Configuration,
     Incarnation,
+    Voters,
 )
 from tilemesh.replication.raft.progress import FollowerProgress, Role
 from tilemesh.replication.raft.voter_selection import has_several_hosts, split_participants
@@ -36,12 +37,17 @@ _FLASH_BYTES_PER_LOG_BYTE: Final = 6
 """With outcomes, tile states and indexes, a long log takes three times its size. It also grows."""
 _FREE_BYTES_LIFETIME_S: Final = 60.0
 """A former follower that lacked room is then asked again, since it may have gained some."""
+_RESERVE_LIFETIME_S: Final = 100.0
+"""Beside four voters. Any two of them can decide with the reserves, so while those are silent, a
+restart of two voters needs the operator."""
 _MIN_LAG_TIMEOUT_S: Final = 0.25
 _LAG_CHECK_INTERVAL_S: Final = 0.1
 _DEFERRAL_S: Final = 1.0
 _COALESCING_S: Final = 3.0
 """A change that blocks no commit waits this long for the rest of the target to be ready, or as
 long as the last change has taken."""
+_NAMING_DELAY: Final = 5
+"""Times the duration of the last change. Distant first witnesses are mostly replaced by then."""
 
 
 class Target(NamedTuple):
@@ -66,6 +72,8 @@ class Reconfigurer:
         self._stuck_s: dict[int, float] = {}
         self._dropped_s: dict[int, float] = {}
         """When each replica was last a lost voter."""
+        self._reserved_s: dict[Incarnation, float] = {}
+        """Since when this leader has known each reserve as one."""
         self._free_bytes: dict[int, int | None] = {}
         self._free_bytes_expiry_at = -math.inf
         self._sealed_s = math.inf
@@ -104,15 +112,15 @@ class Reconfigurer:
         if is_reserve and self._leader.is_late(now, replica):
             return True
         is_witness = progress is not None and progress.role is not Role.MEMBER
-        if (
-            self._host.detector.get_suspicion(
-                now,
-                replica,
-                is_witness=is_witness and replica not in self._lost_ids,
-                is_needed=self._leader.has_waiting_clients,
-            )
-            >= Suspicion.GONE
-        ):
+        is_witness &= replica not in self._lost_ids
+        # Without a spare, a voter only becomes a reserve, and the next loss is safe only then.
+        is_needed = not self._has_spare_replicas or (
+            self._leader.has_waiting_clients and not is_witness
+        )
+        suspicion = self._host.detector.get_suspicion(
+            now, replica, is_witness=is_witness, is_needed=is_needed
+        )
+        if suspicion >= Suspicion.GONE:
             return True
         if progress and self._is_stuck(now, progress):
             self._stuck_s[replica] = now
@@ -163,6 +171,11 @@ class Reconfigurer:
             is_blocked and not is_idle_seal and (current.in_sync or leader.has_waiting_clients)
         )
         is_due = now - self._changed_s > max(_COALESCING_S, self._commit_delay_s)
+        if leader.may_commit and _names_only_launch_voters(current, proposal):
+            is_complete, is_due = (
+                False,
+                now - self._changed_s > _NAMING_DELAY * self._commit_delay_s,
+            )
         if (is_urgent and proposal.in_sync) or is_complete or is_due:
             self._host.counters["member_changes"] += len({*proposal.members} - {*current.members})
             leader.propose_configuration(proposal)
@@ -242,6 +255,7 @@ class Reconfigurer:
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
         voters, reserves = split_participants(self._host.plan, known, members, current)
+        reserves = self._expire_reserves(now, voters, reserves)
         is_joint = (voters, reserves) != (current.voters, current.reserves)
         return Configuration(
             self._log.term,
@@ -254,6 +268,11 @@ class Reconfigurer:
             reserves,
             current.reserves if is_joint else (),
         )
+
+    def _expire_reserves(self, now: float, voters: Voters, reserves: Voters) -> Voters:
+        self._reserved_s = {node: self._reserved_s.get(node, now) for node in reserves}
+        is_expired = all(now - t > _RESERVE_LIFETIME_S for t in self._reserved_s.values())
+        return () if is_expired and len(voters) == MEMBER_COUNT + 1 else reserves
 
     def _choose_members(self, now: float) -> _Members:
         current, target, leader = self._log.configuration, self.target, self._leader
@@ -373,6 +392,16 @@ class Reconfigurer:
         if is_low_member and self._leader.has_flash_for_two_copies():
             return True
         return not progress.can_store or now - progress.waiting_s > timeout_s
+
+
+def _names_only_launch_voters(current: Configuration, proposal: Configuration) -> bool:
+    """Return whether `proposal` only adds the incarnations of voters that had not yet replied."""
+    return (
+        (proposal.members, proposal.in_sync, proposal.sealed_end, proposal.reserves)
+        == (current.members, current.in_sync, current.sealed_end, current.reserves)
+        and proposal.list_voter_ids() == current.list_voter_ids()
+        and not any(voter.nonce for voter in set(current.voters) - set(proposal.voters))
+    )
 
 
 def _deduplicate(replicas: Iterable[int]) -> tuple[int, ...]:

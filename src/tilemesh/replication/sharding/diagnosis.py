@@ -125,7 +125,7 @@ def diagnose_shard(
         else None,
         last_index=0 if survivor is None else copies[survivor].log_end[1],
         voter_count=len(configuration.voters),
-        has_quorum=quorum.is_quorum(configuration, responders.values()),
+        has_quorum=quorum.is_quorum(configuration, responders.values(), plan.replica_ids),
         has_complete_log=_has_complete_log(configuration, copies, responders),
         lacks_second_host=lacks_second_host(plan, configuration, {*databases, *unread_ids}),
     )

@@ -1,0 +1,60 @@
+# A quorum allows for two old disks while a replica is silent
+
+## Problem
+
+[An independent check](../../testing/decisions/check-of-the-redesigns.md#two-arguments) rolled two of three replicas back to a configuration with two members
+in sync. With a tablet that had missed the later configuration, they elected a log without an acknowledged delta, which the silent third replica held.
+
+I took the two members in sync for the cause, and that was wrong. `RevivalSearch` lets two members and a bare majority go on, rolls those two back, and
+joins them with the voters that missed it. It broke 12 of its first 20 seeds, with 3, 5, 7 and 9 replicas. Above three, the old configuration had three
+members in sync, and the third had not even restarted. The cause was the quorum: it shared only two restarted nodes with an earlier one.
+
+## Rule
+
+Call a responder *suspect* if it is a replica that has restarted since the configuration named it. A quorum must leave no majority among the silent nodes,
+those with a lost disk, and any two suspects. One lost disk stands for one of the two suspects. The rule does not apply if every replica answers.
+
+## Proof
+
+Let at most two replicas have an old or empty disk, both of them named after launch. Let a candidate win under configuration C, and let an in-sync member H
+still hold a committed entry.
+
+1. Suppose that the entry was committed under a configuration after C. The first such configuration needed a majority M of C, whose nodes had stored it.
+2. A node that remembers that refuses the candidate. So each node of M is silent, has lost its disk, or is one of the old disks.
+3. An old disk needs a restart, so its node is a suspect. Then M is a majority that the rule excludes, unless every replica has answered.
+4. If every replica has answered, H has. It has stored the later leader's term, and refuses, or votes with its longer log.
+5. So the entry was committed under C or earlier, and H is in sync in C. A restarted candidate then needs the vote of an unchanged member or of all
+   members, and a log as recent as theirs. One of those is current, unless every copy is old.
+
+A deposed leader needs the same quorum to commit a configuration, so steps 1 to 4 hold for it too. `test_reserves.py` checks step 3 for every state of up to
+six nodes.
+
+## Options
+
+Any two quorums must share three nodes that may have restarted, instead of two. Either the writing side or the electing side pays for the third.
+
+| Option | Cost | Result |
+|---|---|---|
+| Acknowledge only once a larger quorum has the configuration | No acknowledgement after the loss of one of four voters or three of eight, with no restart at all. Versions would still be used twice | Not built |
+| Refuse only with two members in sync | Small | Leaves the larger swarms' loss |
+| A larger quorum after any two restarts | 49 of 276 tests of stalls failed | 41 of them were launches, whose first start looks like a restart, or restarts of the tablet |
+| **The same, for two replicas that were named after launch** | 8 of those 276 | Chosen |
+| Begin an epoch instead of waiting, and restore the deltas when their holder returns | No stall. But readers miss acknowledged deltas meanwhile, a routine power cut gets a recovery's weaker promises, and it uses up to one epoch per replica | Not built. It is what the operator can choose, knowing whether a replica is destroyed |
+
+The cost is the operator's recovery after two restarts beside a bare majority. Three things keep it small:
+
+- If all replicas answer, nothing changes. So three replicas survive a power cut without their tablet.
+- A swarm of up to eight replicas asks all of them, voters or not. Without that, a power cut soon after a recovery stalled with every replica alive.
+- Four voters drop their reserves after 100 s. Any two of them are a majority with the reserves, so one destroyed replica of four would have made every
+  later power cut a stall. In return, a replica that is away for longer no longer makes up for a double loss.
+
+With eight voters, a stall needs three lost voters and two restarts within one repair.
+
+## What remains
+
+- **Every copy is old.** No disk holds the delta, and no node can tell that from a power cut. Its version is used again unless a running voter has heard of
+  the commit. Only an epoch for each restart of all members would prevent that.
+- **One of the two old disks is a tablet's, or from before its node was named.** Covering those is the third option above. A new epoch would suit them, since
+  waiting does not.
+
+The rule hides three planted bugs of the weaker rule from the search. Their tests now switch it off.
