@@ -13,6 +13,7 @@ from tilemesh.scenario.loader import load_scenario
 
 _STOREY_M, _SLAB_M, _DOOR_HEIGHT_M = 3.0, 0.25, 2.05
 _STAIRWELL_M = 4.0, 5.0
+_DIRECTIONS = (1, 0), (-1, 0), (0, 1), (0, -1)
 THIN_M = 0.015
 
 _SCENARIO = """
@@ -44,7 +45,7 @@ class Site:
     """Axis-aligned solids, given as (x0, x1), (y0, y1), (z0, z1), and rods between two points."""
 
     def __init__(self, drone_count, entrance=None, yaw_deg=0.0, radio=""):
-        self._boxes, self._rods = [], []
+        self._boxes, self._parts = [], []
         self._drone_count, self._radio = drone_count, radio
         self._rotation = trimesh.transformations.rotation_matrix(math.radians(yaw_deg), (0, 0, 1))
         self._entrance = (
@@ -55,7 +56,12 @@ class Site:
         self._boxes.append(np.sort(np.array(ranges, float)))
 
     def add_rod(self, start, end):
-        self._rods.append(trimesh.creation.cylinder(THIN_M / 2, segment=(start, end), sections=8))
+        self._parts.append(trimesh.creation.cylinder(THIN_M / 2, segment=(start, end), sections=8))
+
+    def add_debris(self, center, size_m, angles_rad):
+        """Add a box that is rotated by the Euler angles `angles_rad`, and that no cut affects."""
+        transform = trimesh.transformations.compose_matrix(angles=angles_rad, translate=center)
+        self._parts.append(trimesh.creation.box(size_m, transform))
 
     def cut_box(self, *ranges):
         """Subtract a box from the solids so far."""
@@ -105,7 +111,7 @@ class Site:
         directory = Path(directory)
         directory.mkdir(parents=True, exist_ok=True)
         solids = [trimesh.creation.box(bounds=box.T) for box in self._boxes]
-        mesh = trimesh.util.concatenate(solids + self._rods)
+        mesh = trimesh.util.concatenate(solids + self._parts)
         mesh.apply_transform(self._rotation)
         mesh.export(directory / "building.ply")
         path = directory / "scenario.toml"
@@ -238,6 +244,109 @@ def create_winding_corridor(seed):
     return site
 
 
+def create_flats(seed):
+    """A terrace of two-storey flats. Each has its own outer door and its own narrow stairs."""
+    generator = random.Random(f"flats/{seed}")
+    flat_count, levels_m = generator.randint(2, 3), (0, 3)
+    flat_m, depth_m = generator.uniform(4.8, 6), generator.uniform(10, 13)
+    site = Site(generator.choice((4, 6)) * flat_count, yaw_deg=generator.uniform(0, 360))
+    site.add_terrain(flat_count * flat_m, depth_m, generator.uniform(2, 4))
+    site.add_shell(flat_count * flat_m, depth_m, levels_m)
+    for flat in range(flat_count):
+        x, end_x, stair_y = flat * flat_m, (flat + 1) * flat_m, generator.uniform(3.8, 4.4)
+        for level_m in levels_m:
+            site.add_wall(end_x, (0, depth_m), level_m)
+            for y in (stair_y - 1.2, stair_y + 4.8)[level_m == 0 :]:
+                door_x = generator.uniform(x + 1.3, end_x - 1.1)
+                site.add_wall((x, end_x), y, level_m)
+                site.cut_box(
+                    (door_x, door_x + generator.uniform(0.8, 0.95)),
+                    (y - 0.1, y + 0.1),
+                    (level_m, level_m + _DOOR_HEIGHT_M),
+                )
+            y, top_m = generator.uniform(4.5, 6), level_m + generator.choice((0.5, 0.9, 1.9))
+            site.add_box((end_x - 0.9, end_x), (y, y + 1.8), (level_m, top_m))
+        site.cut_box((x + 0.06, x + 1.2), (stair_y, stair_y + 3.75), (2.7, 3))
+        for step in range(15):
+            tread, top_m = (stair_y + 0.25 * step, stair_y + 0.25 * (step + 1)), 0.2 * (step + 1)
+            site.add_box((x + 0.06, x + 1.2), tread, (top_m - 0.25, top_m))
+        door_x, door_y = generator.uniform(x + 1.5, end_x - 2), generator.choice((0, depth_m))
+        site.cut_box((door_x, door_x + 1.0), (door_y - 0.3, door_y + 0.3), (0, 2.1))
+    return site
+
+
+def create_tunnels(seed):
+    """A random tree of galleries in rock, which blocks the radio, with rock falls."""
+    generator = random.Random(f"tunnels/{seed}")
+    side, spacing_m = generator.randint(3, 4), generator.uniform(7, 9)
+    yaw_deg, radio = generator.uniform(0, 360), 'model = "walls"'
+    site = Site(6 * side, entrance=(0, 0, 1.25), yaw_deg=yaw_deg, radio=radio)
+    junctions, half_m = [(0, 0)], generator.uniform(0.9, 1.5)
+    galleries = []
+    while len(junctions) < 0.8 * side**2:
+        start, (dx, dy) = generator.choice(junctions), generator.choice(_DIRECTIONS)
+        end = start[0] + dx, start[1] + dy
+        if end not in junctions and min(end) >= 0 and max(end) < side:
+            junctions.append(end)
+            galleries.append(spacing_m * np.sort(np.transpose([start, end])) + (-half_m, half_m))
+    for gallery in galleries:
+        site.add_box(*(gallery + np.array([-0.2, 0.2])), (-0.2, 2.8))
+    for gallery in galleries:
+        site.cut_box(*gallery, (0, 2.6))
+        if generator.random() < 0.3:
+            angles_rad = [generator.uniform(-0.3, 0.3) for _ in "xyz"]
+            site.add_debris((*gallery.mean(axis=1), 0.3), (1.5, 1.5, 1), angles_rad)
+    return site
+
+
+def create_warehouse(seed):
+    """A hall of 6 m with racks, and a row of rooms under a mezzanine."""
+    generator = random.Random(f"warehouse/{seed}")
+    room_count, width_m = generator.randint(3, 5), generator.uniform(22, 32)
+    depth_m = 4.5 * room_count
+    site = Site(round(width_m * depth_m / 25), yaw_deg=generator.uniform(0, 360))
+    site.add_terrain(width_m, depth_m, generator.uniform(2, 4))
+    site.add_shell(width_m, depth_m, (0, 3))
+    site.cut_box((5, width_m), (0, depth_m), (2.7, 3))
+    site.add_wall(5, (0, depth_m), 0)
+    for room in range(room_count):
+        door_y = 4.5 * room + generator.uniform(0.4, 3.1)
+        site.add_wall((0, 5), 4.5 * (room + 1), 0)
+        site.cut_box((4.9, 5.1), (door_y, door_y + 0.9), (0, _DOOR_HEIGHT_M))
+    for x in np.arange(8, width_m - 4, generator.uniform(3.2, 4.5)):
+        site.add_box((x, x + 1), (2.5, depth_m - 2.5), (0, generator.uniform(2, 4.5)))
+    door_y = generator.uniform(1, depth_m - 4)
+    site.cut_box((width_m, width_m + 0.3), (door_y, door_y + 3), (0, 3))
+    return site
+
+
+def create_ruin(seed):
+    """One storey of rooms with holes in the roof. Debris leaves only the top of some doors open."""
+    generator = random.Random(f"ruin/{seed}")
+    shape, room_m = (generator.randint(3, 4), generator.randint(2, 3)), generator.uniform(4, 5)
+    width_m, depth_m = (room_m * count for count in shape)
+    site = Site(4 + math.prod(shape), yaw_deg=generator.uniform(0, 360))
+    site.add_terrain(width_m, depth_m, generator.uniform(2, 4))
+    site.add_shell(width_m, depth_m, [0])
+    for column, row in np.ndindex(shape):
+        x, y = room_m * column, room_m * row
+        site.add_wall(x + room_m, (y, y + room_m), 0)
+        site.add_wall((x, x + room_m), y + room_m, 0)
+    for column, row in np.ndindex(shape):
+        corner = room_m * np.array([column, row])
+        axis = generator.randrange(2) if column and row else int(not column)
+        door = corner + np.roll((0, generator.uniform(0.9, room_m - 0.9)), axis)
+        site.cut_box(*(door[:, None] + (-0.55, 0.55)), (0, 2.2))
+        angles_rad = [generator.uniform(-0.15, 0.15) for _ in "xyz"]
+        if (column or row) and generator.random() < 0.4:
+            site.add_debris((*door, 0.3), (1.6, 1.6, 1.2), angles_rad)
+        if generator.random() < 0.3:
+            center = corner + room_m / 2
+            site.cut_box(*(center[:, None] + (-0.9, 0.9)), (2.7, 3.1))
+            site.add_debris((*center, 0.6), (1.8, 1.8, 0.25), np.add(angles_rad, (0.6, 0, 0)))
+    return site
+
+
 SITES = {
     "office": create_office,
     "windows": partial(create_office, has_open_windows=True),
@@ -246,4 +355,8 @@ SITES = {
     "rebar": create_rebar,
     "cables": create_cables,
     "corridor": create_winding_corridor,
+    "flats": create_flats,
+    "tunnels": create_tunnels,
+    "warehouse": create_warehouse,
+    "ruin": create_ruin,
 }
