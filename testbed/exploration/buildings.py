@@ -279,7 +279,7 @@ def create_tunnels(seed):
     """A random tree of galleries in rock, which blocks the radio, with rock falls."""
     generator = random.Random(f"tunnels/{seed}")
     side, spacing_m = generator.randint(3, 4), generator.uniform(7, 9)
-    yaw_deg, radio = generator.uniform(0, 360), 'model = "walls"'
+    yaw_deg, radio = generator.uniform(0, 360), 'model = "walls"\nwall_penalty_m = 15'
     site = Site(6 * side, entrance=(0, 0, 1.25), yaw_deg=yaw_deg, radio=radio)
     junctions, half_m = [(0, 0)], generator.uniform(0.9, 1.5)
     galleries = []

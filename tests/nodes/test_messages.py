@@ -51,6 +51,9 @@ def test_only_coded_deltas_views_tables_of_flags_and_point_offers_are_opaque():
         "Digest.versions",
         "Opening.mask",
         *sector_tables,
+        "CellUpdate.pages",
+        "CellUpdate.claims",
+        "CellDigest.versions",
     }
     marker_fields = {"Write.key", "Write.value", "RegisterReply.entries"}
     payloads = {"Submit.payload", "CodedView.data"}

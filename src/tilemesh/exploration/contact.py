@@ -21,6 +21,8 @@ _SETTLED_DELAY_S: Final = (12.0, 24.0)
 """The ranges of the delay before a search. A relay that has served may cut off others."""
 _DETACHED_DELAY_S: Final = 20.0
 """The further delay for a working scout that hears nobody, and so can connect nobody else."""
+_CORNER_DELAY_S: Final = (0.0, 2.0)
+"""Replaces these delays for a scout that `is_spare`. A corner ends a link where it is needed."""
 _RETRY_FACTOR: Final = 3.0
 _ANCHOR_MARGIN_M: Final = 1.0
 """Exceeds the error of a beacon's position, so that no two drones wait for each other."""
@@ -74,6 +76,10 @@ class Links(NamedTuple):
         uplink_cost = self.uplink.tablet_cost if self.uplink else math.inf
         return any(neighbour.tablet_cost > uplink_cost + 1.5 for neighbour in self.neighbours)
 
+    def find_nearest_uplink(self) -> Neighbour | None:
+        connected = (item for item in self.neighbours if item.tablet_cost < math.inf)
+        return min(connected, key=lambda item: item.distance_m, default=None)
+
     def remove_weak_links(self, plan: MissionPlan, now: float) -> "Links":
         """Keep the neighbours that were heard recently, with a strong signal."""
         neighbours = [
@@ -82,9 +88,8 @@ class Links(NamedTuple):
             if neighbour.distance_m <= _STRONG_LINK_SHARE * plan.radio.range_m
             and neighbour.heard_s > now - _RECENT_SIGNAL_S
         ]
-        connected = (item for item in neighbours if self.uplink and item.tablet_cost < math.inf)
-        uplink = min(connected, key=lambda item: item.distance_m, default=None)
-        return self._replace(neighbours=neighbours, uplink=uplink)
+        strong = self._replace(neighbours=neighbours)
+        return strong._replace(uplink=self.uplink and strong.find_nearest_uplink())
 
     def list_nearby_relay_ids(self, plan: MissionPlan) -> list[int]:
         """Return the landed relays that are close enough to replace this node as a relay."""
@@ -103,6 +108,8 @@ class ContactSearch:
     ) -> None:
         self._plan, self._trail, self._random = plan, trail, generator
         self.is_active = False
+        self.is_spare = False
+        """Whether the drone, among rooms, should rather relay than explore out of contact."""
         self._must_return = False
         self._ended_s = -math.inf
         self.contact_position = plan.entrance
@@ -206,6 +213,9 @@ class ContactSearch:
     def _is_due(self, now: float, has_work: bool, is_detached: bool) -> bool:
         low_s, high_s = _SETTLED_DELAY_S if self._is_settled else _FLYING_DELAY_S
         delay_s = low_s + self._delay_share * (high_s - low_s) + is_detached * _DETACHED_DELAY_S
+        if self.is_spare and is_detached:
+            low_s, high_s = _CORNER_DELAY_S
+            delay_s = low_s + self._delay_share * (high_s - low_s)
         return now >= self._contact_s + delay_s and (now >= self._retry_s or not has_work)
 
     def _handle_uplink(
@@ -216,7 +226,8 @@ class ContactSearch:
         connected = [item for item in links.neighbours if item.tablet_cost < math.inf]
         range_m = self._plan.radio.range_m
         if not self.is_active:
-            self._passed_ids.update(item.node_id for item in connected if item.is_landed)
+            passed = (item for item in connected if item.is_landed or self.is_spare)
+            self._passed_ids.update(item.node_id for item in passed)
             return False
         if uplink.distance_m > _STRONG_LINK_SHARE * range_m and now < self._approach_end_s:
             return False
@@ -224,7 +235,8 @@ class ContactSearch:
         is_recurring, self._ended_s = now < self._ended_s + _RECURRENCE_S, now
         # A strong signal from a relay that was inaudible marks the edge of an opaque wall, unless
         # that relay is new. Then it has closed the gap.
-        is_closed = len(connected) >= _DENSE_NEIGHBOUR_COUNT or any(
+        is_dense = len(connected) >= _DENSE_NEIGHBOUR_COUNT and not self.is_spare
+        is_closed = is_dense or any(
             item.node_id not in self._passed_ids
             and item.distance_m < _RELAY_SPACING_SHARE * range_m
             for item in connected

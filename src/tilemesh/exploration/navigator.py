@@ -6,16 +6,19 @@ from collections.abc import Iterable
 from functools import partial
 from typing import Final, NamedTuple
 
+import numpy as np
+
 from tilemesh.exploration.contact import ContactSearch, Links
 from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.floor_survey import FloorSurvey
+from tilemesh.exploration.frontiers.survey import FrontierSurvey
 from tilemesh.exploration.map_return import MapReturn
 from tilemesh.exploration.pilot import Pilot
+from tilemesh.exploration.relay_site import SITE_OPERATIONS, select_relay_site
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms
 from tilemesh.exploration.station import NEAR_STATION_SHARE, StationApproach
 from tilemesh.exploration.station_return import StationReturn
-from tilemesh.exploration.survey import Survey
 from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.model.verification.store import VerificationStore
@@ -33,6 +36,9 @@ _FINAL_LANDING_S: Final = 5.0
 """A link that breaks later than this before the sensors stop cannot be regained."""
 _TAKE_OFF_HEIGHT_M: Final = 1.0
 _LOW_FLOOR_COUNT: Final = 3
+_SIGHT_POINT_COUNT: Final = 12
+_EXPLORER_PERIOD: Final = 4
+"""Among rooms, one scout of this many explores on when it loses contact."""
 _UNUSED_RELAY_TIMEOUT_S: Final = 30.0
 _GROUP_OUTAGE_TIMEOUT_S: Final = 60.0
 """Lasts until a replica has searched and flown back, or the tablet has sent a scout."""
@@ -67,11 +73,13 @@ class Navigator:
         self._node_id, self._plan, self._table = node_id, plan, table
         is_scout = plan.get_role(node_id) == "scout"
         self._generator, self._charge = generator, charge
-        self._survey = Survey(node_id, plan, table, generator, charge) if is_scout else None
+        self._survey = FrontierSurvey(node_id, plan, table, generator, charge) if is_scout else None
         self._floor_survey: FloorSurvey | None = None
         if verification is not None:
             self._floor_survey = FloorSurvey(plan, table, verification, generator, charge)
         self._is_verifying = False
+        self._may_spare = is_scout and plan.scout_ids.index(node_id) % _EXPLORER_PERIOD > 0
+        """Ends when the scout has been a relay, since nobody may have needed it."""
         self.is_in_transit = is_scout and not is_landed
         """Whether a scout is still on other scouts' floors, where its frames are no coverage."""
         self._pilot = None if is_landed else self._create_pilot()
@@ -82,6 +90,8 @@ class Navigator:
         self._map_return, self._shift_count = MapReturn(), 0
         self._station: Vector | None = None
         self._approach: StationApproach | None = None
+        self._uplink_position: Vector | None = None
+        """Of the relay that has ended a search among walls, until the next plan."""
         self._return: StationReturn | None = None
         self._is_take_off_due = False
         if not is_scout:
@@ -228,6 +238,7 @@ class Navigator:
             must_return = is_memory_low or not has_work or state.remaining_s < reserve_s
             must_return &= not (links.neighbours or self.is_relay)
             must_return |= sensing_s < reserve_s
+        search.is_spare = self._may_spare and self._table.cells is not None
         if search.update(
             now,
             position,
@@ -237,7 +248,9 @@ class Navigator:
             has_work=has_work,
             must_return=must_return,
         ):
-            self._station, self._needed_s = position, now
+            self._station, self._needed_s, self._may_spare = position, now, False
+            if (uplink := links.find_nearest_uplink()) and self._table.cells:
+                self._uplink_position = uplink.position
         elif self._survey is not None and self.is_relay and not is_ending:
             self._release_unused_station(now, links, has_work=has_work)
         self._restore_planned_station(now, links, min(state.remaining_s, sensing_s))
@@ -289,8 +302,23 @@ class Navigator:
             assert survey is not None
             return survey.select_target(pilot, now, tree)
         if self._approach is None:
+            self._station = self._move_into_sight(pilot, tree, self._station)
             self._approach = StationApproach(self._plan, grid, now, self._waypoint, self._station)
         return self._approach.select_target(pilot, now, tree)
+
+    def _move_into_sight(self, pilot: Pilot, tree: Records, station: Vector) -> Vector:
+        """Move the end of a search to the corner that had ended the link."""
+        uplink, self._uplink_position, voxels = self._uplink_position, None, pilot.voxels
+        if uplink is None:
+            return station
+        self._charge(SITE_OPERATIONS)
+        points = self._trail.get_latest_points(_SIGHT_POINT_COUNT).tolist()
+        trail = np.array([voxels.convert_to_voxels(point) for point in points])
+        uplink = voxels.convert_to_voxels(uplink)
+        node = select_relay_site(voxels.window, voxels.point, tree, uplink, trail)
+        return (
+            voxels.convert_to_metres(tree[["x", "y", "z"]][node].item()) if node >= 0 else station
+        )
 
     def _select_turn(self, pilot: Pilot, yaw_rad: float, view_rad: float) -> float | None:
         floor_survey = self._floor_survey if self._is_verifying else None

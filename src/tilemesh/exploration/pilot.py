@@ -8,8 +8,11 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration import targets
+from tilemesh.exploration.arrays import Mask
 from tilemesh.exploration.blocks import OUTDOORS, get_slot
 from tilemesh.exploration.cost_field import BARRIER_COST, CostField, count_zones
+from tilemesh.exploration.frontiers.cell_map import COST_BYTES
+from tilemesh.exploration.frontiers.recording import record_cells
 from tilemesh.exploration.outdoors import Outdoors
 from tilemesh.exploration.path import Path
 from tilemesh.exploration.reachability import (
@@ -52,10 +55,10 @@ _VIEW_WEIGHTS: Final = targets.ViewWeights()
 
 
 def estimate_pilot_bytes(table: SectorTable) -> int:
-    """Return the size of the voxel map, the cost field and a path."""
-    return (
-        count_map_bytes(table.grid.mask_count) + 4 * count_zones(table.grid, table.flags) + 40_000
-    )
+    """Return the size of the voxel map, the cost fields and a path."""
+    cost_bytes = 4 * count_zones(table.grid, table.flags)
+    cost_bytes += COST_BYTES * len(table.cells.flags) if table.cells else 0
+    return count_map_bytes(table.grid.mask_count) + cost_bytes + 40_000
 
 
 class Pilot:
@@ -84,6 +87,8 @@ class Pilot:
         self._is_in_transit = False
         self.has_seen_more = False
         """Whether the frames before the latest plan have finished an octant."""
+        self.linked_nodes: Mask | None = None
+        """The nodes of the latest tree that stand for their cells, if there is a cell map."""
 
     @property
     def sector(self) -> int:
@@ -168,6 +173,10 @@ class Pilot:
         if (distances < _WINDOW_SECTORS).any():
             self.voxels.forget_distant_voxels()
 
+    def plan_as_transit(self) -> None:
+        """Make the plan that is being made expire as soon as that of a transit."""
+        self._is_in_transit = True
+
     def discard_cost_field(self) -> None:
         """Make room for another, since two do not fit in the working memory."""
         self._field = None
@@ -223,6 +232,13 @@ class Pilot:
         self._charge(operation_count)
         return node, utility * 4 * math.pi * self._view_sine / _RAY_COUNT * self.grid.voxel_m**2
 
+    def _record_cells(self, tree: Records) -> None:
+        table, self.linked_nodes = self._table, None
+        if self._is_mapping and table.cells is None and table.may_have_cells and table.needs_cells:
+            table.start_cells()
+        if self._is_mapping and table.cells and self._turned_rad > 0.99 * math.tau:
+            self.linked_nodes = record_cells(table.cells, self.voxels, tree, self._charge)
+
     def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
         voxels, grid, flags = self.voxels, self.grid, self._table.flags
         tree = build_tree(voxels.window, voxels.point, grid.extent)
@@ -244,6 +260,7 @@ class Pilot:
                     voxels.window, voxels.labels, voxels.point, grid, flags, self._is_mapping
                 )
             )
+        self._record_cells(tree)
         self.has_seen_more = not np.array_equal(seen_octants, flags.astype(np.uint8))
         del seen_octants
         self._is_in_transit = False

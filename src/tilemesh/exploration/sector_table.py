@@ -18,8 +18,10 @@ import numpy as np
 
 from tilemesh.exploration.arrays import Doubles, Flags, Mask, Words
 from tilemesh.exploration.blocks import count_bits
+from tilemesh.exploration.compression import deflate, inflate
 from tilemesh.exploration.cost_field import has_rare_openings
 from tilemesh.exploration.deployment import plan_first_claims, plan_first_goals
+from tilemesh.exploration.frontiers.cell_map import CellMap, has_memory_for_cells
 from tilemesh.exploration.sectors import (
     COMPLETE,
     DOOR,
@@ -53,14 +55,11 @@ _NEAR_PAGE_COUNT: Final = 32
 _OPEN_PAGE_COUNT: Final = 1
 _OPEN_DIGEST_PAGE_COUNT: Final = 4
 """These two replace the two before where there are no bottlenecks."""
-_MAX_INFLATED_BYTES: Final = 512
 _MAX_CLAIM_COUNT: Final = 5
 _MAX_OPENING_COUNT: Final = 32
 _MAX_OPENING_SHARE: Final = 0.12
 _MIN_VERSION_GAIN: Final = 2
 _PAGE_OPERATIONS: Final = 100
-_DEFLATE_WINDOW_BITS: Final = -9
-"""The smallest window, and no header."""
 
 Word = Annotated[int, msgspec.Meta(ge=0, lt=_WORD_RANGE)]
 
@@ -99,6 +98,9 @@ class SectorTable:
         """Those that this node has to see itself, whatever others report."""
         self.is_open_sided = False
         """Whether this node has found the building so open that it ignores the outdoor zones."""
+        self.cells: CellMap | None = None
+        """Exists from `start_cells` on, so that it costs no memory and no gossip in a garage."""
+        self.may_have_cells, self._plan = has_memory_for_cells(plan), plan
         goals = plan_first_goals(plan)
         self.claimed_sectors = plan_first_claims(plan).copy()
         launch_s = np.arange(len(goals)) * plan.navigation.launch_interval_s
@@ -136,6 +138,18 @@ class SectorTable:
         """Whether doors or stairs that one drone finds matter to the others in transit."""
         self._charge(4 * len(self.flags))
         return has_rooms(self.flags) or has_rare_openings(self.grid, self.flags)
+
+    @property
+    def needs_cells(self) -> bool:
+        """Whether walls make sectors too coarse: those of rooms, or those around an interior."""
+        self._charge(5 * len(self.flags))
+        return self.is_open_sided or has_rooms(self.flags) or bool((self.flags & OUTDOOR).any())
+
+    def start_cells(self) -> CellMap | None:
+        """Return `cells`, which is created now unless the box is too large."""
+        if self.cells is None and self.may_have_cells:
+            self.cells = CellMap(self._plan, self._charge)
+        return self.cells
 
     def claim_sector(self, now: float, node_id: int, sector: int) -> None:
         self._store_claim(node_id, sector, int(max(now, 0)) + CLAIM_LIFETIME_S)
@@ -190,7 +204,7 @@ class SectorTable:
             self._encode_pages(pages),
             self._encode_claims(_select_largest(-distances, is_announced, _MAX_CLAIM_COUNT)),
             _encode_finished_sectors(digest.focus, is_finished) if has_more_sectors else b"",
-            _deflate(np.packbits(is_page_finished).tobytes()) if has_more_pages else b"",
+            deflate(np.packbits(is_page_finished).tobytes()) if has_more_pages else b"",
             self._encode_openings(digest.focus) if page_limit == _MAX_PAGE_COUNT else b"",
         )
 
@@ -199,9 +213,9 @@ class SectorTable:
         self._charge(_PAGE_OPERATIONS * self._page_count)
         reopened_flags = self.flags[self.reopened_sectors]
         with suppress(zlib.error):
-            self._merge_pages(_inflate(update.pages))
-            self._merge_finished_sectors(_inflate(update.finished_sectors))
-            if data := _inflate(update.finished_pages):
+            self._merge_pages(inflate(update.pages))
+            self._merge_finished_sectors(inflate(update.finished_sectors))
+            if data := inflate(update.finished_pages):
                 bits = np.unpackbits(np.frombuffer(data, np.uint8), count=self._page_count)
                 self.flags[self._page_sectors[bits > 0]] |= HEARSAY
         self.flags[_decode_rows(update.openings, 1, self.grid.sector_count)] |= OPEN << 2
@@ -252,7 +266,7 @@ class SectorTable:
 
     def _encode_pages(self, pages: Integers) -> bytes:
         bits = self.flags[self._page_sectors[pages]][:, None] >> np.arange(FLAG_COUNT)[:, None] & 1
-        return _deflate(_encode_rows(pages, np.packbits(bits, axis=2).view(_WORD)[..., 0]))
+        return deflate(_encode_rows(pages, np.packbits(bits, axis=2).view(_WORD)[..., 0]))
 
     def _merge_pages(self, data: bytes) -> None:
         rows = _decode_rows(data, 1 + FLAG_COUNT, self._page_count)
@@ -290,16 +304,7 @@ def _find_finished_sectors(grid: SectorGrid, flags: Flags) -> Mask:
 
 def _encode_finished_sectors(focus: int, is_finished: Mask) -> bytes:
     data = focus.to_bytes(_WORD.itemsize, "little") + np.packbits(is_finished).tobytes()
-    return _deflate(data) if is_finished.any() else b""
-
-
-def _deflate(data: bytes) -> bytes:
-    compressor = zlib.compressobj(wbits=_DEFLATE_WINDOW_BITS, memLevel=1)
-    return data and compressor.compress(data) + compressor.flush()
-
-
-def _inflate(data: bytes) -> bytes:
-    return zlib.decompressobj(_DEFLATE_WINDOW_BITS).decompress(data, _MAX_INFLATED_BYTES)
+    return deflate(data) if is_finished.any() else b""
 
 
 def _compute_versions(page_flags: Flags) -> Bytes:

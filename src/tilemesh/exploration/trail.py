@@ -7,7 +7,7 @@ import numpy as np
 
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.reachability import POINT_OPERATIONS, find_first_reachable
-from tilemesh.model.kernel import ChargeOperations, Records
+from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.geometry import Vector
 
 _CAPACITY: Final = 400
@@ -37,6 +37,9 @@ class Trail:
 
     def mark_end(self) -> None:
         self._mark = self._count
+
+    def get_latest_points(self, count: int) -> Floats:
+        return self._points_m[: self._count][-count:]
 
     def is_at_start(self, position: Vector) -> bool:
         """Return whether retracing has ended, or the drone has never left the entrance."""

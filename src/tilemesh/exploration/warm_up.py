@@ -8,7 +8,9 @@ import numpy as np
 from tilemesh.exploration import goals
 from tilemesh.exploration.far_readings import infer_gap_depths
 from tilemesh.exploration.floor_survey import FloorSurvey
+from tilemesh.exploration.frontiers.survey import FrontierSurvey
 from tilemesh.exploration.pilot import Pilot
+from tilemesh.exploration.relay_site import select_relay_site
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms, is_finished
 from tilemesh.exploration.targets import select_landing_site
@@ -47,11 +49,19 @@ def load_exploration_kernels() -> None:
         pilot.select_transit_target(now, tree, 0)
         Trail(plan.entrance, ignore_operations).select_target(pilot, now, tree)
         select_landing_site(pilot.voxels.window, pilot.voxels.labels, tree, pilot.voxels.point, 0)
+        point = pilot.voxels.point
+        select_relay_site(pilot.voxels.window, point, tree, point, np.array([point]))
         floor_survey.start_sectors([0])
         floor_survey.select_target(pilot, now, tree)
+        survey.is_deploying = False
+        survey.select_target(pilot, 0.0, tree)
         return len(tree) - 1
 
     table.create_request(0.0, 0, 0)
+    cells = table.start_cells()
+    assert cells is not None
+    cells.merge_update(0.0, cells.create_request(0.0, 0, cells.list_claimants(0.0))[0])
+    survey = FrontierSurvey(2, plan, table, random.Random(0), ignore_operations)
     is_finished(0)
     has_rooms(flags)
     grid.list_sectors(plan.entrance, plan.entrance)

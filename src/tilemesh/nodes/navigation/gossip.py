@@ -31,6 +31,18 @@ _PEER_SCALE_M: Final = 10.0
 """Relays prefer near neighbours, since they have the most relevant tables."""
 
 
+def scale_interval(context: NodeContext, interval_s: float) -> float:
+    """Lengthen `interval_s` by the measured load."""
+    return interval_s * (1 + (context.mesh.get_load() / _BUSY_LOAD) ** 2)
+
+
+def select_neighbour(context: NodeContext, includes_flying: bool) -> int | None:
+    mesh, generator = context.mesh, context.platform.random
+    neighbours = [item for item in mesh.list_neighbours() if item.is_landed or includes_flying]
+    weights = [(1 + item.distance_m / _PEER_SCALE_M) ** -2 for item in neighbours]
+    return generator.choices(neighbours, weights)[0].node_id if neighbours else None
+
+
 class Gossiper:
     def __init__(self, context: NodeContext, table: SectorTable) -> None:
         self._context, self._table, plan, grid = context, table, context.plan, table.grid
@@ -65,7 +77,7 @@ class Gossiper:
         interval_s = min(interval_s, _ROOM_INTERVAL_S) if has_rooms(table.flags) else interval_s
         if not (is_flying or (is_relay and now < self._changed_s + _IDLE_FACTOR * interval_s)):
             interval_s *= _IDLE_FACTOR
-        if now < self._sent_s + interval_s * (1 + (context.mesh.get_load() / _BUSY_LOAD) ** 2):
+        if now < self._sent_s + scale_interval(context, interval_s):
             return
         if navigator and navigator.is_deploying and not has_bottlenecks:
             if (
@@ -77,18 +89,14 @@ class Gossiper:
             focus = goal
         elif goal is not None and self._exchange_count % 3 == 2:
             focus = goal
-        peer = self._select_neighbour(has_bottlenecks) if is_relay else context.mesh.get_gateway()
+        peer = (
+            select_neighbour(context, has_bottlenecks) if is_relay else context.mesh.get_gateway()
+        )
         if peer is not None:
             self._sent_s, self._exchange_count = now, self._exchange_count + 1
             if not is_relay:
                 context.reporter.report_to_gateway(now)
             self._send_gossip(now, peer, *table.create_request(now, context.node_id, focus))
-
-    def _select_neighbour(self, includes_flying: bool) -> int | None:
-        mesh, generator = self._context.mesh, self._context.platform.random
-        neighbours = [item for item in mesh.list_neighbours() if item.is_landed or includes_flying]
-        weights = [(1 + item.distance_m / _PEER_SCALE_M) ** -2 for item in neighbours]
-        return generator.choices(neighbours, weights)[0].node_id if neighbours else None
 
     def _send_gossip(
         self, now: float, peer: int, update: Update, digest: Digest | None = None

@@ -2,6 +2,7 @@
 
 from typing import Final
 
+from tilemesh.exploration.frontiers.cell_map import CellDigest, CellUpdate
 from tilemesh.exploration.sector_table import Digest, Update
 from tilemesh.protocol.messages import Message, Unsigned
 
@@ -10,6 +11,13 @@ class Gossip(Message, frozen=True, tag=24):
     update: Update
     digest: Digest | None = None
     """Requests an answer, which has no digest and is omitted if it would be empty."""
+
+
+class CellGossip(Message, frozen=True, tag=170):
+    """As `Gossip`, for the cell map."""
+
+    update: CellUpdate
+    digest: CellDigest | None = None
 
 
 class FloorRequest(Message, frozen=True, tag=113):
@@ -27,4 +35,4 @@ class FloorAssignment(Message, frozen=True, tag=114):
     """Empty if the map has no floor left to verify."""
 
 
-NAVIGATION_MESSAGE_TYPES: Final = (Gossip, FloorRequest, FloorAssignment)
+NAVIGATION_MESSAGE_TYPES: Final = (Gossip, CellGossip, FloorRequest, FloorAssignment)

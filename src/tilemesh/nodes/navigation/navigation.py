@@ -15,8 +15,9 @@ from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
 from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.navigation.cell_gossip import CellGossiper
 from tilemesh.nodes.navigation.gossip import Gossiper
-from tilemesh.nodes.navigation.messages import Gossip
+from tilemesh.nodes.navigation.messages import CellGossip, Gossip
 from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
@@ -46,6 +47,7 @@ class Navigation:
         self.navigator: Navigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossiper, self._tick_s = Gossiper(context, self.table), 0.0
+        self._cell_gossiper = CellGossiper(context, self.table)
         self._has_awaited_launch = False
         self._task: PriorityRegion | None = None
         self.deadline_s = 0.0
@@ -69,8 +71,12 @@ class Navigation:
                 navigator.record_pose(now, position, localizer.is_verified, localizer.shift_count)
             self._execute_command(navigator.handle_frame(now, frame))
 
-    def handle_message(self, now: float, source: int, message: Gossip | PriorityRegion) -> None:
-        if isinstance(message, Gossip):
+    def handle_message(
+        self, now: float, source: int, message: Gossip | CellGossip | PriorityRegion
+    ) -> None:
+        if isinstance(message, CellGossip):
+            self._cell_gossiper.handle_gossip(now, source, message)
+        elif isinstance(message, Gossip):
             self._gossiper.handle_gossip(now, source, message)
         elif message.task_id:
             status = TaskStatus(message.task_id, self._handle_task(message))
@@ -120,6 +126,8 @@ class Navigation:
                 mesh.set_relaying(now, self._is_relay)
         if navigator or self._node_id in self._plan.tablet_ids:
             self._gossiper.poll(now, navigator, self._is_relay)
+            is_exploring = navigator is not None and navigator.get_activity() == "exploring"
+            self._cell_gossiper.poll(now, is_exploring=is_exploring, is_relay=self._is_relay)
 
     def _read_links(self) -> Links:
         mesh, replica_count = self._mesh, self._plan.replica_count
@@ -139,6 +147,7 @@ class Navigation:
         is_released = is_replica and self.navigator and not self.navigator.is_flying
         return (
             self.table.nbytes
+            + (self.table.cells.nbytes if self.table.cells else 0)
             + TRAIL_BYTES
             + (0 if is_released else estimate_pilot_bytes(self.table))
         )
