@@ -6,8 +6,8 @@ rule there causes a stall that is reported.
 
 import itertools
 
-_MAX_ASKED_COUNT = 8
-"""In a larger swarm, some replica is no voter, and is never asked."""
+_MAX_ASKED_COUNT = 16
+"""In a larger swarm, the replicas that are no voters are never asked."""
 
 
 def is_majority(nodes, voters, reserves):

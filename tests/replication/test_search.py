@@ -105,6 +105,10 @@ def test_search_catches_an_election_without_the_third_member(monkeypatch):
         run_seeds(0, 12, OldDiskSearch)
 
 
+def test_replicas_that_are_no_voters_vouch_for_two_restarted_ones():
+    assert run_seeds(5200019, 1, RevivalSearch)["revive_configuration"] > 0
+
+
 def test_two_old_disks_revive_no_earlier_configuration():
     assert run_seeds(0, 12, RevivalSearch)["revive_configuration"] > 8
 

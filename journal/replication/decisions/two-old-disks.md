@@ -44,7 +44,8 @@ Any two quorums must share three nodes that may have restarted, instead of two. 
 The cost is the operator's recovery after two restarts beside a bare majority. Three things keep it small:
 
 - If all replicas answer, nothing changes. So three replicas survive a power cut without their tablet.
-- A swarm of up to eight replicas asks all of them, voters or not. Without that, a power cut soon after a recovery stalled with every replica alive.
+- A shard with at most six voters asks all replicas, if the swarm has at most 16. Without that, two restarts soon after a recovery or a partition stalled
+  with every replica alive (seed 5200019, of nine replicas).
 - Four voters drop their reserves after 100 s. Any two of them are a majority with the reserves, so one destroyed replica of four would have made every
   later power cut a stall. In return, a replica that is away for longer no longer makes up for a double loss.
 

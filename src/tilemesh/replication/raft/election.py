@@ -2,12 +2,17 @@
 
 import math
 from collections import defaultdict
+from typing import Final
 
 from tilemesh.network.requests import RetrySchedule
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
-from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Configuration, Vote, VoteRequest
+from tilemesh.replication.raft.messages import Configuration, Vote, VoteRequest
+
+_FEW_VOTER_COUNT: Final = 6
+"""With no more, two old disks can be a majority with a tablet and reserves; see `quorum`."""
+_MAX_ASKED_REPLICA_COUNT: Final = 16
 
 
 def is_eligible(log: AnyLog) -> bool:
@@ -33,9 +38,11 @@ def has_sealed_entries(log: AnyLog) -> bool:
 
 
 def list_counted_ids(host: Host, configuration: Configuration) -> list[int]:
-    """Return the participants, and all replicas of a small swarm, since a quorum may need them."""
-    replica_ids = host.plan.replica_ids if len(host.plan.replica_ids) <= MAX_VOTER_COUNT else ()
-    return sorted({*configuration.list_participant_ids(), *replica_ids})
+    """Return the participants, and all replicas of a small swarm if a quorum may need them."""
+    replica_ids = host.plan.replica_ids
+    voter_count = min(filter(None, map(len, (configuration.voters, configuration.previous_voters))))
+    asks_all = voter_count <= _FEW_VOTER_COUNT and len(replica_ids) <= _MAX_ASKED_REPLICA_COUNT
+    return sorted({*configuration.list_participant_ids(), *(replica_ids if asks_all else ())})
 
 
 def list_recipient_ids(host: Host, configuration: Configuration) -> list[int]:

@@ -150,7 +150,7 @@ class FailureDetector:
             return False
         attempt_s = self._timers.get_timeout_s(replica)
         is_heard = self._mesh.get_last_heard(replica) > waiting_s
-        if is_needed and not is_heard:
+        if is_needed and not is_heard and self._are_both_landed(replica):
             timeout_s = min(_NEEDED_REPLY_TIMEOUT_COUNT * attempt_s, _MAX_NEEDED_TIMEOUT_S)
             return now - waiting_s > timeout_s * self._mesh.get_retry_factor()
         timeout_s = _CONTACT_REPLY_TIMEOUT_COUNT * attempt_s
@@ -227,17 +227,21 @@ class FailureDetector:
             and _recall_outage(peer, alive_s) < outage_s < _MAX_OUTAGE_S
         ):
             peer.outage_s, peer.outage_end_s = outage_s, alive_s
-            relay, shared = self._mesh.get_relay(replica), self._landed_peers
-            is_still = peer.is_neighbour and relay and relay.is_landed and self._mesh.is_landed()
+            shared = self._landed_peers
+            is_still = peer.is_neighbour and self._are_both_landed(replica)
             if is_still and outage_s > _recall_outage(shared, alive_s):
                 shared.outage_s, shared.outage_end_s = outage_s, alive_s
         peer.alive_s = max(peer.alive_s, alive_s)
 
     def _exceeds_timeout(self, replica: int, duration_s: float, timeout_s: float) -> bool:
         if timeout_s < duration_s < timeout_s + _REROUTE_S and self._peers[replica].is_neighbour:
-            relay = self._mesh.get_relay(replica)
-            return self._mesh.is_landed() and relay is not None and relay.is_landed
+            return self._are_both_landed(replica)
         return duration_s > timeout_s
+
+    def _are_both_landed(self, replica: int) -> bool:
+        """Otherwise a silence may only mean that the route is changing."""
+        relay = self._mesh.get_relay(replica)
+        return self._mesh.is_landed() and relay is not None and relay.is_landed
 
     def _measure_outage(self, now: float, replica: int) -> float:
         return _measure_outage(self._peers[replica], now, self.measure_absence(now, replica))

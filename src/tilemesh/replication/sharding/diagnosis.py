@@ -111,6 +111,10 @@ def diagnose_shard(
         key=lambda r: (copies[r].log_end, r not in empty, r in configuration.members),
         default=None,
     )
+    has_quorum = quorum.is_quorum(configuration, responders.values(), ())
+    may_be_old = has_quorum and not quorum.is_quorum(
+        configuration, responders.values(), plan.replica_ids
+    )
     return ShardDiagnosis(
         shard,
         configuration.version,
@@ -125,8 +129,8 @@ def diagnose_shard(
         else None,
         last_index=0 if survivor is None else copies[survivor].log_end[1],
         voter_count=len(configuration.voters),
-        has_quorum=quorum.is_quorum(configuration, responders.values(), plan.replica_ids),
-        has_complete_log=_has_complete_log(configuration, copies, responders),
+        has_quorum=has_quorum,
+        has_complete_log=not may_be_old and _has_complete_log(configuration, copies, responders),
         lacks_second_host=lacks_second_host(plan, configuration, {*databases, *unread_ids}),
     )
 
