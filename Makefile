@@ -29,8 +29,9 @@ test-lowest: $(INSTALLED)
 	$(BIN)/uv pip install --quiet --python $(LOWEST)/bin/python --resolution lowest-direct \
 		--reinstall-package tilemesh --requirement pyproject.toml .
 	$(LOWEST)/bin/tilemesh simulate --help >/dev/null
-	$(LOWEST)/bin/tilemesh simulate demo --set duration_s=70 --output $(LOWEST)/run
-	for format in glb las pdf; do \
+	$(LOWEST)/bin/tilemesh simulate demo --set duration_s=70 \
+		--set "site={origin=[48,2,80], heading_deg=30}" --output $(LOWEST)/run
+	for format in glb las pdf geojson tif; do \
 		$(LOWEST)/bin/tilemesh export $(LOWEST)/run --floor 0 --output $(LOWEST)/map.$$format || exit; \
 	done
 	$(LOWEST)/bin/tilemesh inspect demo --set building.kind=mesh \

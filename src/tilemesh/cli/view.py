@@ -26,7 +26,8 @@ def export_run(
         typer.Option(
             "--output",
             metavar="FILE",
-            help="The extension selects the format: .ply, .glb, .las, .pdf, or .pgm (with .yaml).",
+            help="The extension selects the format: .ply, .glb, .las, .pdf, .geojson, .kml, .tif, "
+            "or .pgm (with .yaml).",
         ),
     ],
     at_s: _MissionTime = None,

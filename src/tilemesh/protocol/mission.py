@@ -12,6 +12,7 @@ from typing import Final, Literal
 import msgspec
 
 from tilemesh.protocol.geometry import TileGrid, Vector
+from tilemesh.protocol.site import Site
 
 PLANNED_LAUNCH_ID: Final = 0
 """Of the one launch that `run`, `simulate` and `node` fly with a plan."""
@@ -92,6 +93,7 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     """Added to a position, it gives the coordinates of a georeferenced site."""
     site_rotation: Vector = (0.0, 0.0, 0.0)
     """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
+    site: Site | None = None
     radio: RadioSpec = RadioSpec()
     navigation: NavigationSpec = NavigationSpec()
     memory_bytes: int = 2_097_152

@@ -11,6 +11,7 @@ import msgspec
 from msgspec import Meta
 
 from tilemesh.protocol.mission import FarReading, NavigationSpec, OdometryKind, RadioSpec
+from tilemesh.protocol.site import Site
 
 MAX_DRONE_COUNT: Final = 4000
 MAX_TILE_COUNT: Final = 65_536
@@ -275,6 +276,7 @@ class Scenario(Section, frozen=True):
     duration_s: PositiveSeconds = 1200
     drain_s: Seconds = 120
     building: BuildingSection = BuildingSection()
+    site: Site | None = None
     swarm: SwarmSection = SwarmSection()
     sensor: SensorSection = SensorSection()
     radio: RadioSection = RadioSection()

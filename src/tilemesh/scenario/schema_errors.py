@@ -2,10 +2,11 @@
 
 import difflib
 import re
+import typing
 
 import msgspec
 
-from tilemesh.scenario.schema import Fault, Scenario
+from tilemesh.scenario.schema import Scenario
 
 
 def describe_schema_error(message: str) -> str:
@@ -37,9 +38,10 @@ def _suggest_key(key: str, name: str) -> str:
 
 
 def _get_section_type(key: str) -> type[msgspec.Struct]:
-    if key.startswith("faults"):
-        return Fault
-    return type(getattr(Scenario(), key)) if key else Scenario
+    """Return the struct of the table `key`, which may be optional or an item of a list."""
+    annotation = typing.get_type_hints(Scenario).get(key.partition("[")[0], Scenario)
+    section_type: type[msgspec.Struct] = (*typing.get_args(annotation), annotation)[0]
+    return section_type
 
 
 def _list_choices(key: str) -> str:

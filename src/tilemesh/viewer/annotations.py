@@ -1,4 +1,4 @@
-"""The operator's markers, priority region and recoveries. A write is on disk when it returns."""
+"""The operator's markers, region, coordinates and recoveries. A write is on disk on return."""
 
 import dataclasses
 import random
@@ -17,9 +17,11 @@ from tilemesh.replication.registers.writes import Write, Writer
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
 from tilemesh.viewer import markers
 from tilemesh.viewer.annotation_file import AnnotationFile, Content
+from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
 from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
 from tilemesh.viewer.priority_register import REGION_KEY, decode_region, encode_region
+from tilemesh.viewer.site_register import SITE_KEY, encode_georeference, list_georeferences
 
 MAX_MARKER_COUNT: Final = 1000
 DATABASE_NAME: Final = ANNOTATIONS_NAME
@@ -184,6 +186,14 @@ class AnnotationStore:
         t, fields = (region.t, dataclasses.asdict(region)) if region else (cleared_at, None)
         with self._file.edit_content() as content:
             return self._writer.write_value(content.registers, REGION_KEY, encode_region(t, fields))
+
+    def read_georeferences(self) -> list[Georeference | None]:
+        return list_georeferences(self._file.read_content().registers)
+
+    def write_georeference(self, t: float, georeference: Georeference | None) -> Write:
+        value = encode_georeference(t, georeference)
+        with self._file.edit_content() as content:
+            return self._writer.write_value(content.registers, SITE_KEY, value)
 
     def read_recovery_ids(self) -> list[int]:
         return self._file.read_content().settings.recovery_ids

@@ -24,6 +24,7 @@ from tilemesh.viewer.api import (
     pictures,
     progress,
     recovery,
+    site,
     status,
     tiles,
 )
@@ -48,7 +49,17 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         redoc_url=None,
     )
     app.state.tablet_map, app.state.clock = tablet_map, clock
-    for module in (status, progress, tiles, navigation, pictures, annotations, recovery, downloads):
+    for module in (
+        status,
+        progress,
+        tiles,
+        navigation,
+        pictures,
+        annotations,
+        site,
+        recovery,
+        downloads,
+    ):
         app.include_router(module.router, prefix="/api")
     app.mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True))
     app.add_middleware(BatchingMiddleware)

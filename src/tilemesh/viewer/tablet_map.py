@@ -2,7 +2,7 @@
 
 import functools
 import threading
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -26,6 +26,8 @@ from tilemesh.viewer.floor_plan import (
     list_source_tiles,
 )
 from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
+from tilemesh.viewer.georeference import Georeference
+from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
 from tilemesh.viewer.progress import Progress, measure_progress
 from tilemesh.viewer.routing import (
@@ -88,6 +90,30 @@ class TabletMap:
                 raise ValueError(
                     f"{'xy'[axis]} = {value:g} m is outside the map ({low:g} to {high:g} m)"
                 )
+
+    def read_georeference(self) -> Georeference | None:
+        """Return the operator's, or else the plan's."""
+        site, georeference = (
+            self.layout.site,
+            next(iter(self.annotations.read_georeferences()), None),
+        )
+        return georeference or (Georeference.from_site(site) if site else None)
+
+    def require_georeference(self) -> Georeference:
+        if georeference := self.read_georeference():
+            return georeference
+        raise ValueError(
+            "the map has no coordinates on the Earth; plan it with [site], or give two known "
+            "points in the page's Measure tool"
+        )
+
+    def locate_hazards(self, markers: Sequence[Marker]) -> dict[int, Hazard]:
+        """Return the hazards among `markers`, by index."""
+        return {
+            index: Hazard(marker.position, self.get_floor(marker.floor))
+            for index, marker in enumerate(markers)
+            if marker.kind == "hazard"
+        }
 
     def get_trust(self, snapshot: Snapshot) -> FreshnessReport:
         cached = self._trust

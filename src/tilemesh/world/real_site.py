@@ -28,7 +28,8 @@ def create_site(scenario: Scenario) -> tuple[Building, FlightPlan]:
     if find_site_offset(np.array(bounds)).any():
         raise ScenarioError(
             "building.search_bounds is too far from the origin for single precision; give it, and "
-            "the drones' positions, relative to a point on the site"
+            "the drones' positions, relative to a point on the site, and give that point's "
+            "latitude, longitude and height as site.origin"
         )
     building = Building(
         vertices=np.empty((0, 3), np.float32),

@@ -143,6 +143,7 @@ class World:
             search_maximum=self.building.bounds[1],
             site_offset=self.building.site_offset,
             site_rotation=self.building.site_rotation,
+            site=scenario.site,
             duration_s=scenario.duration_s,
             radio_time_s=scenario.swarm.radio_time_s,
             tablet_positions=self.tablet_positions if scenario.tablets else (),

@@ -59,6 +59,7 @@ def create_map_layout(plan: MissionPlan, tablet_id: int = TABLET_ID) -> MapLayou
         plan.navigation.mode == "explore",
         plan.site_rotation,
         search_maximum=plan.search_maximum,
+        site=plan.site,
     )
 
 

@@ -20,6 +20,7 @@ from tilemesh.nodes.tablet.earlier_statuses import upgrade_status
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.pose_error import PoseState
+from tilemesh.protocol.site import Site
 from tilemesh.replication.storage import failures
 from tilemesh.replication.storage.formats import DatabaseFormat
 from tilemesh.replication.storage.owner import OWNER, Owner, write_owner
@@ -65,6 +66,7 @@ class MapLayout(msgspec.Struct, frozen=True):
     """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
     search_maximum: Vector | None = None
     """The far corner of the box to search. None stands for the end of the grid."""
+    site: Site | None = None
 
 
 class StoredView(NamedTuple):

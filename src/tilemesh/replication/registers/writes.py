@@ -27,6 +27,7 @@ class Namespace(IntEnum):
     PRIORITY_REGION = 2
     MARKER = 3
     MARKER_NUMBER = 4
+    SITE = 5
     CHANGED_CELLS = 129
 
     def create_key(self, name: bytes = b"") -> bytes:

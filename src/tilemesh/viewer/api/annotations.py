@@ -35,10 +35,10 @@ _POLL_INTERVAL_S: Final = 0.1
 _LINE_BREAKS: Final = str.maketrans("\v\f\x85", "\n\n\n")
 """Word processors put these line breaks on the clipboard."""
 _Responses = dict[int | str, dict[str, Any]]
-_PENDING_RESPONSES: Final[_Responses] = {
+PENDING_RESPONSES: Final[_Responses] = {
     202: {"description": "Pending: the tablet has stored it, but no quorum of drones has yet"}
 }
-_CONFLICT_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
+_CONFLICT_RESPONSES: Final[_Responses] = PENDING_RESPONSES | {
     409: {
         "model": Marker,
         "description": "`revision` is outdated, or the marker has `conflicts`. "
@@ -46,7 +46,7 @@ _CONFLICT_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
     },
     503: {"description": "The id is unknown, and the tablet may lack markers"},
 }
-_DELETED_RESPONSES: Final[_Responses] = _PENDING_RESPONSES | {
+_DELETED_RESPONSES: Final[_Responses] = PENDING_RESPONSES | {
     410: {"description": "The marker of this `Idempotency-Key` has been deleted"}
 }
 
@@ -240,7 +240,7 @@ def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
 
 @router.put(
     "/priority-region",
-    responses=_PENDING_RESPONSES | {409: {"description": "The run has finished"}},
+    responses=PENDING_RESPONSES | {409: {"description": "The run has finished"}},
 )
 async def set_priority_region(
     tablet_map: MapDependency,
@@ -265,7 +265,7 @@ async def set_priority_region(
 
 @router.put(
     "/verification-request",
-    responses=_PENDING_RESPONSES | {409: {"description": "No scout can be redirected"}},
+    responses=PENDING_RESPONSES | {409: {"description": "No scout can be redirected"}},
 )
 async def request_verification(
     tablet_map: MapDependency,
@@ -289,7 +289,7 @@ async def request_verification(
     return stored
 
 
-@router.delete("/priority-region", status_code=204, responses=_PENDING_RESPONSES)
+@router.delete("/priority-region", status_code=204, responses=PENDING_RESPONSES)
 async def clear_priority_region(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,

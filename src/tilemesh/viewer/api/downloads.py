@@ -21,7 +21,11 @@ _MEDIA_TYPES: Final = {
     "las": "application/vnd.las",
     "pdf": "application/pdf",
     "zip": "application/zip",
+    "geojson": "application/geo+json",
+    "kml": "application/vnd.google-earth.kml+xml",
+    "tif.zip": "application/zip",
 }
+_ZIPPED_SUFFIXES: Final = {"zip": ".pgm", "tif.zip": ".tif"}
 _MAX_FACE_COUNT: Final = 10_000_000
 """The server shares the tablet's memory with its node. `tilemesh export` allows more."""
 _export_slots = threading.Semaphore(8)
@@ -40,19 +44,19 @@ router = APIRouter(tags=["exports"])
 def download_export(
     tablet_map: MapDependency,
     snapshot: SnapshotDependency,
-    extension: Literal["ply", "glb", "las", "pdf", "zip"],
+    extension: Literal["ply", "glb", "las", "pdf", "zip", "geojson", "kml", "tif.zip"],
     floor: int | None = None,
     spacing_m: float | None = None,
 ) -> Response:
-    """The map, or one `floor` of it. `zip` holds the ROS occupancy maps (`.pgm` with `.yaml`)."""
+    """The map, or one `floor` of it. `zip` holds ROS occupancy maps, and `tif.zip` GeoTIFFs."""
     check_spacing_applies(f".{extension}", spacing_m)
     stem = f"map-{snapshot.t:.0f}s" + ("" if floor is None else f"-floor{floor}")
     with _wait_for_export_lock(), tempfile.TemporaryDirectory() as directory:
         content = ExportContent(tablet_map, snapshot, floor, spacing_m, _MAX_FACE_COUNT)
         if f".{extension}" in SURFACE_EXTENSIONS:
             content.check_surface()
-        if extension == "zip":
-            name = f"map_floor{floor:02d}.pgm" if floor else "map.pgm"  # As with all floors.
+        if suffix := _ZIPPED_SUFFIXES.get(extension):
+            name = (f"map_floor{floor:02d}" if floor else "map") + suffix  # As with all floors.
             data = _compress_files(write_export(content, Path(directory, name)))
         else:
             data = write_export(content, Path(directory, f"map.{extension}"))[0].read_bytes()

@@ -25,7 +25,6 @@ from tilemesh.viewer.routing import (
     MAX_WIDTH_M,
     REASON_MESSAGES,
     BodySize,
-    Hazard,
     Passage,
     Reason,
     Traveler,
@@ -174,11 +173,7 @@ def get_route(
     markers = [
         v for marker in tablet_map.annotations.read_markers() for v in marker.list_versions()
     ]
-    hazards = {
-        index: Hazard(marker.position, tablet_map.get_floor(marker.floor))
-        for index, marker in enumerate(markers)
-        if marker.kind == "hazard"
-    }
+    hazards = tablet_map.locate_hazards(markers)
     route = tablet_map.find_route(
         snapshot, body, tablet_map.get_floor(floor), x, y, start_m, hazards, z
     )

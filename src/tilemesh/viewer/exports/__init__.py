@@ -29,6 +29,9 @@ _WRITERS: Final = {
     ".pdf": ("printed_plans", "write_pdf"),
     ".pgm": ("occupancy_maps", "write_occupancy_maps"),
     ".yaml": ("occupancy_maps", "write_occupancy_maps"),
+    ".geojson": ("gis.geojson", "write_geojson"),
+    ".kml": ("gis.kml", "write_kml"),
+    ".tif": ("gis.geotiff", "write_geotiffs"),
 }
 """Module and function by extension. Each is imported on use, since their libraries load slowly."""
 SURFACE_EXTENSIONS: Final = (".ply", ".las")
@@ -69,6 +72,8 @@ def export_map(
     paths = _replace_files(output_path, partial(write_export, content))
     if output_path.suffix.lower() in (".pgm", ".yaml"):
         _remove_stale_decks(paths)
+    elif output_path.suffix.lower() == ".tif":
+        _remove_stale_deck_images(paths)
     return paths
 
 
@@ -120,6 +125,14 @@ def _remove_stale_decks(paths: list[Path]) -> None:
                 for stale_path in (other.with_suffix(".pgm"), other):
                     stale_path.unlink(missing_ok=True)
                     _logger.warning("removed %s, since that deck is not on this map", stale_path)
+
+
+def _remove_stale_deck_images(paths: list[Path]) -> None:
+    for path in paths:
+        for other in set(path.parent.glob(f"{glob.escape(path.stem)}_deck_*cm.tif")) - {*paths}:
+            if b'"deck_height_m"' in other.read_bytes():
+                other.unlink()
+                _logger.warning("removed %s, since that deck is not on this map", other)
 
 
 def _is_deck_description(path: Path) -> bool:

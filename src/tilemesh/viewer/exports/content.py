@@ -1,8 +1,10 @@
 """The part of the map that one export holds."""
 
+import dataclasses
 import math
 from collections.abc import Iterator
 from functools import cached_property
+from pathlib import Path
 from typing import Any, Final, NamedTuple
 
 import numpy as np
@@ -18,6 +20,7 @@ from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
 from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval, mark_level_pixels
 from tilemesh.viewer.floor_warnings import find_gap_start, list_record_warnings
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
+from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
@@ -57,6 +60,7 @@ class ExportContent:
         self.spacing_m = spacing_m
         self.map = tablet_map
         self.snapshot = snapshot
+        self.georeference = tablet_map.read_georeference()
         self.is_single_floor = floor is not None
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
         marker_list = tablet_map.annotations.read_marker_list()
@@ -99,6 +103,9 @@ class ExportContent:
         directory = RunDirectory(self.map.annotations.directory.resolve().parent.parent)
         has_scenario = (directory.path / "scenario.json").exists()
         return directory.read_scenario().name if has_scenario else directory.path.name
+
+    def require_georeference(self) -> Georeference:
+        return self.georeference or self.map.require_georeference()
 
     @cached_property
     def floors_and_decks(self) -> list[Floor]:
@@ -154,6 +161,12 @@ class ExportContent:
         rotation = Rotation.from_rotvec(layout.site_rotation)
         return np.asarray(rotation.apply(np.add(points, layout.site_offset)))
 
+    def convert_to_las(self, points: ArrayLike) -> NDArray[np.float64]:
+        """Return `points` in UTM, or without a georeference in the coordinates of the input."""
+        if self.georeference is None:
+            return self.convert_to_site(points)
+        return self.georeference.convert_to_utm(points).reshape(np.shape(points))
+
     def describe_gaps(self) -> dict[str, Any]:
         """Return the metadata that says what the export may lack, which is usually none."""
         gaps = dict[str, Any]()
@@ -174,6 +187,7 @@ class ExportContent:
         return {
             "mission_time_s": round(self.snapshot.t, 1),
             **self.describe_gaps(),
+            **({"site": dataclasses.asdict(self.georeference)} if self.georeference else {}),
             **{
                 key: list(value)
                 for key, value in transform.items()
@@ -183,7 +197,7 @@ class ExportContent:
                 {
                     **{name: value for name, value in vars(marker).items() if name != "conflicts"},
                     "has_conflicts": bool(marker.conflicts),
-                    "position": self.convert_to_site(marker.position).tolist()
+                    "position": self.convert_to_las(marker.position).tolist()
                     if is_offset_applied
                     else list(map(float, marker.position)),
                 }
@@ -235,6 +249,19 @@ class ExportContent:
                     f"spacing_m = {spacing_m:g} needs more than the limit of {max_face_count:,} "
                     "triangles; raise it, or export one floor or a textured .glb"
                 )
+
+
+def measure_deck_height(content: ExportContent, floor: Floor) -> float:
+    return round(floor.level_m - content.map.floors[floor.index].level_m, 2)
+
+
+def get_floor_stem(content: ExportContent, path: Path, floor: Floor) -> str:
+    """The first floor takes the name of `path`; the others add `_floorNN` to it.
+
+    A floor's mezzanines and half levels add their height above it, as in `_deck_150cm`.
+    """
+    stem = path.stem + f"_floor{floor.index:02d}" * (floor.index != content.floors[0].index)
+    return stem + f"_deck_{100 * measure_deck_height(content, floor):.0f}cm" * (floor.deck > 0)
 
 
 def _compute_boundary(lower: FloorPlan, upper: FloorPlan) -> NDArray[np.float64]:

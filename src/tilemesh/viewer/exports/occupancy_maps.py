@@ -11,7 +11,7 @@ from PIL import Image
 from scipy import ndimage
 
 from tilemesh.model.verification.layer import Verdict
-from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.exports.content import ExportContent, get_floor_stem, measure_deck_height
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, Space, mark_level_pixels
 
 _FREE: Final = 254
@@ -87,15 +87,9 @@ def _mark_upstands(rises_m: NDArray[np.float32]) -> NDArray[np.bool_]:
 
 
 def write_occupancy_maps(content: ExportContent, path: Path) -> None:
-    """The first floor takes the name of `path`; the others add `_floorNN` to it.
-
-    A floor's mezzanines and half levels add their height above it, as in `_deck_150cm`.
-    """
     origin = content.map.grid.origin
     for floor in content.floors_and_decks:
-        stem = path.stem + f"_floor{floor.index:02d}" * (floor.index != content.floors[0].index)
-        height_cm = round(100 * (floor.level_m - content.map.floors[floor.index].level_m))
-        stem += f"_deck_{height_cm}cm" * (floor.deck > 0)
+        stem = get_floor_stem(content, path, floor)
         plan = content.map.get_floor_plan(content.snapshot, floor)
         is_unknown = (plan.spaces == Space.UNKNOWN) | (
             plan.is_unverified & _mark_level_ground(plan)
@@ -112,7 +106,7 @@ def write_occupancy_maps(content: ExportContent, path: Path) -> None:
             "occupied_thresh": 0.65,
             "free_thresh": 0.196,
             "floor": floor.index,
-            **({"deck_height_m": height_cm / 100} if floor.deck else {}),
+            **({"deck_height_m": measure_deck_height(content, floor)} if floor.deck else {}),
             "floor_level_m": floor.level_m,
             **content.create_metadata(floor.index),
         }

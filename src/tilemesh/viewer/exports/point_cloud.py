@@ -1,4 +1,4 @@
-"""The surface's vertices as a LAS 1.4 point cloud, in the site's coordinates."""
+"""The surface's vertices as a LAS 1.4 point cloud, in UTM or in the input's coordinates."""
 
 import json
 from pathlib import Path
@@ -23,9 +23,9 @@ _COORDINATE_SYSTEM_WKT: Final = (
 def write_las(content: ExportContent, path: Path) -> None:
     surface = content.merge_surfaces()
     grid = content.map.grid
-    origin = content.convert_to_site(grid.origin)
-    cloud = laspy.LasData(_create_header(origin, any(content.map.layout.site_rotation)))
-    cloud.x, cloud.y, cloud.z = content.convert_to_site(surface.vertices).T
+    origin = content.convert_to_las(grid.origin)
+    cloud = laspy.LasData(_create_header(origin, _describe_coordinate_system(content)))
+    cloud.x, cloud.y, cloud.z = content.convert_to_las(surface.vertices).T
     cloud.red, cloud.green, cloud.blue = surface.colors.T.astype(np.uint16) * 257
     cloud.return_number[:] = cloud.number_of_returns[:] = 1
     versions = np.array([content.snapshot.get_version(tile) for tile in range(grid.tile_count)])
@@ -36,11 +36,16 @@ def write_las(content: ExportContent, path: Path) -> None:
     cloud.write(path)
 
 
-def _create_header(origin: NDArray[np.float64], is_rotated: bool) -> laspy.LasHeader:
+def _describe_coordinate_system(content: ExportContent) -> str:
+    if content.georeference:
+        return content.georeference.utm_crs.to_wkt("WKT1_GDAL")
+    return _COORDINATE_SYSTEM_WKT.format("OTHER" if any(content.map.layout.site_rotation) else "UP")
+
+
+def _create_header(origin: NDArray[np.float64], wkt: str) -> laspy.LasHeader:
     header = laspy.LasHeader(point_format=7, version="1.4")
     header.generating_software = "Tilemesh"
     header.global_encoding.wkt = True
-    wkt = _COORDINATE_SYSTEM_WKT.format("OTHER" if is_rotated else "UP")
     header.vlrs.append(WktCoordinateSystemVlr(wkt))
     header.scales, header.offsets = np.full(3, 0.001), np.floor(origin)
     header.add_extra_dims([laspy.ExtraBytesParams(name, "u4") for name in ("tile", "tile_version")])

@@ -12,6 +12,7 @@ from matplotlib.axes import Axes
 from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.font_manager import FontProperties
 from matplotlib.patches import Patch, Rectangle
+from matplotlib.text import OffsetFrom
 from matplotlib.transforms import ScaledTranslation
 from scipy import ndimage
 
@@ -114,6 +115,11 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]
+    if site := content.georeference:
+        lines.append(
+            f"(0, 0) is at {site.latitude_deg:.6f}, {site.longitude_deg:.6f} (WGS84). "
+            f"The top faces {site.heading_deg:.0f}° from true north."
+        )
     if any(layout.site_rotation):
         lines += _list_site_formulas(content)
     elif any(layout.site_offset):
@@ -173,6 +179,8 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
     draw_symbols(axes, _list_symbols(content, floor), holes)
     _draw_entrance_arrow(axes, content)
+    if content.georeference:
+        _draw_north_arrow(axes, content.georeference.north)
     _draw_scale_bar(axes, _get_size_m(content)[0])
 
 
@@ -267,6 +275,16 @@ def _draw_entrance_arrow(axes: Axes, content: ExportContent) -> None:
     axes.annotate(
         "", tuple(tip), tuple(direction * _ARROW_PT), "axes fraction", "offset points", style
     )
+
+
+def _draw_north_arrow(axes: Axes, north: tuple[float, float]) -> None:
+    """Draw it above the frame's right corner."""
+    corner = OffsetFrom(axes, (1, 1))
+    center_pt, half_pt = np.array([-_ARROW_PT, _ARROW_PT]) / 2, np.multiply(north, _ARROW_PT / 2.5)
+    tip, tail = tuple(center_pt + half_pt), tuple(center_pt - half_pt)
+    style = {"color": "black", "width": 1, "headwidth": 6, "headlength": 6}
+    axes.annotate("", tip, tail, corner, corner, style)
+    axes.annotate("North", (-_ARROW_PT, center_pt[1]), xycoords=corner, ha="right", va="center")
 
 
 def _draw_scale_bar(axes: Axes, width_m: float) -> None:

@@ -5,6 +5,8 @@ export const state = {
   /** The last response of `api/status`, and the `atS` of its request. */
   status: null,
   progress: null,
+  /** The last response of `api/site`. */
+  site: null,
   /** The last response of `api/changes`, and those that the operator has dismissed. */
   changes: [],
   dismissedChanges: [],

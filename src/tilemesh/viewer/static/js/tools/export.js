@@ -13,6 +13,9 @@ const FORMATS = [
   ["glb", "3D model", "GLB, textured, with markers"],
   ["las", "Point cloud", "LAS with tile versions"],
   ["zip", "Robot maps", "ROS PGM and YAML, zipped"],
+  ["geojson", "GIS layers", "GeoJSON with plans, routes and markers"],
+  ["kml", "Overlay for ATAK or Google Earth", "KML, a folder for each floor"],
+  ["tif.zip", "Georeferenced plans", "GeoTIFF in UTM, zipped"],
 ];
 const SCOPES = [
   [false, "All floors"],

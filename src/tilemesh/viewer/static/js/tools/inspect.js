@@ -21,6 +21,7 @@ import {
   mayLackTiles,
 } from "../observation.js";
 import { findDeckSide, findMarkerSide, isOnPlan, readPixel } from "../plan_data.js";
+import { createCoordinatePanel } from "../site.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 import { readMinimumVersions, recordVersions } from "../versions.js";
@@ -192,7 +193,7 @@ export function createInspectTool() {
   });
   return {
     label: "Inspect",
-    panel: createStack(hint, point, tiles, summary),
+    panel: createStack(hint, point, createCoordinatePanel(), tiles, summary),
     handlePick: (selection) => updateState({ selection }),
   };
 }

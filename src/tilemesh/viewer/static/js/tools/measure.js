@@ -12,6 +12,7 @@ import {
 import { formatLength } from "../format.js";
 import { state, updateState, watchState } from "../store.js";
 import { fetchVersionedJson } from "../versions.js";
+import { createKnownPointsForm } from "./known_points.js";
 
 const END_HINTS = {
   edge: "Measured from the hole's mapped edge, which is inside the red area.",
@@ -67,5 +68,5 @@ export function createMeasureTool() {
     updateState({ measurement: taps });
     if (taps.length === 2) resolveEnds(taps);
   };
-  return { label: "Measure", panel, handlePick };
+  return { label: "Measure", panel: createStack(panel, createKnownPointsForm()), handlePick };
 }

@@ -6,6 +6,7 @@
 import { formatClearance, formatClock, formatLength } from "../format.js";
 import { formatLabel, listAllVersions } from "../markers.js";
 import { findDeckSide, findMarkerSide, findPointFloor, isOnPlan } from "../plan_data.js";
+import { drawNorthArrow } from "../site.js";
 import { state } from "../store.js";
 import { LabelLayer } from "./labels.js";
 import { STRETCH_STYLES, intersectStretches, splitSegments } from "./route_line.js";
@@ -58,6 +59,7 @@ export class Overlay {
       this.#drawPoint(drawRing, draft, MARKER_KINDS[draft.kind].color, "Not saved");
     }
     if (selection) this.#drawSymbol(drawRing, selection, COLORS.tool);
+    drawNorthArrow(this.#context, this.#view);
     this.#labels.drawLabels();
   }
 

@@ -1,0 +1,109 @@
+"""The map's position on the Earth."""
+
+from typing import Annotated
+
+import numpy as np
+from fastapi import APIRouter, Query
+from fastapi.concurrency import run_in_threadpool
+from pydantic import Field
+
+from tilemesh.protocol.site import MAX_LATITUDE_DEG, MIN_LATITUDE_DEG
+from tilemesh.viewer.api.annotations import PENDING_RESPONSES, ConfirmationDependency
+from tilemesh.viewer.api.dependencies import (
+    ApiModel,
+    Coordinate,
+    MapDependency,
+    UnverifiedSnapshotDependency,
+)
+from tilemesh.viewer.georeference import Georeference, KnownPoint, fit_georeference
+
+router = APIRouter(tags=["site"])
+_Offset = Annotated[float, Query(ge=-100_000, le=100_000)]
+
+
+class Coordinates(ApiModel):
+    latitude_deg: float
+    longitude_deg: float
+    height_m: float | None
+    """Above the WGS84 ellipsoid, if the site has a height."""
+    utm_zone: str
+    """The number and the hemisphere, as in `17 north`."""
+    easting_m: float
+    northing_m: float
+
+
+class SiteAnswer(ApiModel):
+    georeference: Georeference | None
+    """Null if neither the plan nor an operator has set one."""
+    has_conflict: bool
+    """Tablets that were out of contact have set different ones. The last is in force."""
+
+
+class Point(ApiModel):
+    position: tuple[Coordinate, Coordinate]
+    """x and y on the map."""
+    latitude_deg: float = Field(ge=MIN_LATITUDE_DEG, le=MAX_LATITUDE_DEG)
+    longitude_deg: float = Field(ge=-180, le=180)
+
+
+class KnownPoints(ApiModel):
+    points: tuple[Point, Point]
+    height_m: Annotated[float, Field(ge=-5000, le=10_000)] | None = None
+    """The ellipsoidal height of z = 0. Default: the one in force, if any."""
+
+
+@router.get("/site")
+def get_site(tablet_map: MapDependency) -> SiteAnswer:
+    """The origin and the heading of the local coordinates."""
+    has_conflict = len(tablet_map.annotations.read_georeferences()) > 1
+    return SiteAnswer(georeference=tablet_map.read_georeference(), has_conflict=has_conflict)
+
+
+@router.put("/site", responses=PENDING_RESPONSES)
+async def set_site(
+    tablet_map: MapDependency,
+    snapshot: UnverifiedSnapshotDependency,
+    confirmation: ConfirmationDependency,
+    known: KnownPoints,
+) -> Georeference:
+    """Set the origin and the heading from two known points, for all tablets."""
+    for point in known.points:
+        tablet_map.check_position(*point.position)
+    first, second = (KnownPoint(*p.position, p.latitude_deg, p.longitude_deg) for p in known.points)
+    previous, store = await run_in_threadpool(tablet_map.read_georeference), tablet_map.annotations
+    height_m = previous.height_m if previous and known.height_m is None else known.height_m
+    georeference = fit_georeference(first, second, height_m)
+    write = await run_in_threadpool(store.write_georeference, snapshot.t, georeference)
+    await confirmation.wait_for_quorum(lambda: store.are_saved([write]))
+    return georeference
+
+
+@router.delete("/site", status_code=204, responses=PENDING_RESPONSES)
+async def reset_site(
+    tablet_map: MapDependency,
+    snapshot: UnverifiedSnapshotDependency,
+    confirmation: ConfirmationDependency,
+) -> None:
+    """Return to the plan's origin and heading, if it has any."""
+    write = await run_in_threadpool(tablet_map.annotations.write_georeference, snapshot.t, None)
+    await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
+
+
+@router.get("/coordinates")
+def get_coordinates(
+    tablet_map: MapDependency, x: _Offset, y: _Offset, z: _Offset = 0
+) -> Coordinates:
+    """A local position in WGS84 and UTM."""
+    georeference = tablet_map.require_georeference()
+    (longitude_deg, latitude_deg, height_m), (easting_m, northing_m, _) = np.vstack(
+        [georeference.convert_to_wgs84((x, y, z)), georeference.convert_to_utm((x, y, z))]
+    ).tolist()
+    zone = str(georeference.utm_crs.utm_zone)
+    return Coordinates(
+        latitude_deg=latitude_deg,
+        longitude_deg=longitude_deg,
+        height_m=None if georeference.height_m is None else height_m,
+        utm_zone=f"{zone[:-1]} {'north' if zone.endswith('N') else 'south'}",
+        easting_m=easting_m,
+        northing_m=northing_m,
+    )

@@ -1,0 +1,1 @@
+"""Exports in map coordinates, for QGIS, ATAK and the like."""

@@ -1,0 +1,169 @@
+"""A floor's plan, markers and routes as shapes in local coordinates, in the order of drawing."""
+
+from collections.abc import Iterator
+from typing import Any, Final, NamedTuple
+
+import numpy as np
+import shapely
+from matplotlib.colors import to_hex, to_rgba_array
+from numpy.typing import NDArray
+
+from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, WALKABLE_SPACES, FloorPlan, Space
+from tilemesh.viewer.floor_warnings import list_floor_warnings
+from tilemesh.viewer.floors import Floor, find_floor_index
+from tilemesh.viewer.georeference import Georeference
+from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.routing import DEFAULT_PERSON, REASON_MESSAGES, Route
+
+_MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57d0"}
+_ENTRANCE_COLOR: Final = "#000000"
+_ROUTE_COLOR: Final = "#008a3c"
+_STRETCH_STYLES: Final = {
+    "unverified_stretches": ("unverified", "Floor not verified", "#8a6d1f"),
+    "hazard_stretches": ("hazard", "Past a hazard", "#b85300"),
+    "drop_stretches": ("drop", "Beside a drop", "#b3121f"),
+}
+
+
+class Feature(NamedTuple):
+    name: str
+    color: str
+    geometry: shapely.Geometry
+    """With z."""
+    properties: dict[str, Any]
+
+
+class Layer(NamedTuple):
+    """One floor, or one of its decks. A floor's layer has the markers and routes of its decks."""
+
+    floor: Floor
+    name: str
+    warnings: list[str]
+    features: list[Feature]
+
+
+class AreaClass(NamedTuple):
+    name: str
+    color: str
+    space: Space
+    is_verified: bool
+    mask: NDArray[np.bool_]
+
+
+def iterate_area_classes(plan: FloorPlan) -> Iterator[AreaClass]:
+    """Yield the classes that the plan has. Unverified low or sloping floor mixes two colours."""
+    for space, (name, color) in LEGEND.items():
+        is_space = plan.spaces == space
+        if (mask := is_space & ~plan.is_unverified).any():
+            yield AreaClass(name, color, space, space in WALKABLE_SPACES, mask)
+        if (mask := is_space & plan.is_unverified).any():
+            mixed = to_hex(to_rgba_array([color, UNVERIFIED_LEGEND[1]]).mean(axis=0))
+            style = UNVERIFIED_LEGEND if space == Space.FREE else (f"{name}, not verified", mixed)
+            yield AreaClass(*style, space, False, mask)
+
+
+def list_layers(content: ExportContent) -> list[Layer]:
+    tablet_map, snapshot = content.map, content.snapshot
+    routes = _find_routes(content)
+    layers = []
+    for floor in content.floors_and_decks:
+        base = tablet_map.floors[floor.index]
+        features = list(_iterate_areas(content, tablet_map.get_floor_plan(snapshot, floor)))
+        if not floor.deck:
+            features += (f for item in routes for f in _iterate_route_parts(content, floor, *item))
+            features += _iterate_points(content, floor, dict(routes))
+        for feature in features:
+            feature.properties.update(floor=floor.index, level_m=round(floor.level_m, 2))
+        deck = f", deck at +{floor.level_m - base.level_m:.1f} m" * (floor.deck > 0)
+        warnings = list_floor_warnings(tablet_map, snapshot, base)
+        layers.append(Layer(floor, f"Floor {floor.index}{deck}", warnings, features))
+    return layers
+
+
+def convert_to_wgs84(georeference: Georeference, geometry: shapely.Geometry) -> shapely.Geometry:
+    """The result has z only if the site has a height."""
+    converted = shapely.transform(
+        geometry, lambda points: georeference.convert_to_wgs84(points).round(8), include_z=True
+    )
+    return shapely.force_2d(converted) if georeference.height_m is None else converted
+
+
+def _find_routes(content: ExportContent) -> list[tuple[Marker, Route]]:
+    """Return a person's route from the entrance to each victim, also of the other floors."""
+    tablet_map = content.map
+    markers = [v for m in tablet_map.annotations.read_markers() for v in m.list_versions()]
+    hazards, routes = tablet_map.locate_hazards(markers), []
+    for marker in (marker for marker in markers if marker.kind == "victim"):
+        (x_m, y_m, z_m), floor = marker.position, tablet_map.get_floor(marker.floor)
+        route = tablet_map.find_route(
+            content.snapshot, DEFAULT_PERSON, floor, x_m, y_m, hazards=hazards, z_m=z_m
+        )
+        routes.append((marker, route))
+    return routes
+
+
+def _iterate_areas(content: ExportContent, plan: FloorPlan) -> Iterator[Feature]:
+    origin = content.map.grid.origin[:2]
+    for area in iterate_area_classes(plan):
+        outline = shapely.transform(_trace_outline(area.mask), lambda p: p * plan.pixel_m + origin)
+        properties = {
+            "type": "area",
+            "space": area.space.name.lower(),
+            "is_verified": area.is_verified,
+        }
+        yield Feature(
+            area.name, area.color, shapely.force_3d(outline, plan.floor.level_m), properties
+        )
+
+
+def _trace_outline(mask: NDArray[np.bool_]) -> shapely.Geometry:
+    """Return the exact union of the pixels, with counterclockwise exteriors."""
+    x, y = np.nonzero(np.diff(mask, axis=1, prepend=False, append=False))
+    union = shapely.union_all(shapely.box(x[::2], y[::2], x[::2] + 1, y[1::2]))
+    return shapely.orient_polygons(shapely.multipolygons(shapely.get_parts(union.simplify(0))))
+
+
+def _iterate_route_parts(
+    content: ExportContent, floor: Floor, marker: Marker, route: Route
+) -> Iterator[Feature]:
+    """Yield the moves that begin or end on `floor`, and then those that need a warning."""
+    if len(route.points) < 2:
+        return
+    floors = np.array([find_floor_index(content.map.layout, z) for _, _, z in route.points])
+    is_on_floor = (floors[:-1] == floor.index) | (floors[1:] == floor.index)
+    moves = np.stack([route.points[:-1], route.points[1:]], axis=1)
+    properties = {
+        "marker_id": marker.id,
+        "length_m": round(route.length_m, 1),
+        "is_verified": route.is_verified,
+    }
+    name = f"Route to {marker.label}" + ", past a hazard" * bool(route.hazards)
+    parts = [({"type": "route"}, name, _ROUTE_COLOR, is_on_floor)]
+    for key, (warning, label, color) in _STRETCH_STYLES.items():
+        is_marked = np.zeros(len(moves), bool)
+        for stretch in getattr(route, key):
+            is_marked[stretch.first_index : stretch.last_index] = True
+        parts.append(({"type": "route_warning", "warning": warning}, label, color, is_marked))
+    for kind, name, color, is_part in parts:
+        if (is_kept := is_part & is_on_floor).any():
+            line = shapely.line_merge(shapely.multilinestrings(moves[is_kept]), directed=True)
+            yield Feature(name, color, line, kind | properties)
+
+
+def _iterate_points(
+    content: ExportContent, floor: Floor, routes: dict[Marker, Route]
+) -> Iterator[Feature]:
+    layout = content.map.layout
+    if find_floor_index(layout, layout.entrance[2]) == floor.index:
+        entrance = shapely.Point(layout.entrance)
+        yield Feature("Entrance", _ENTRANCE_COLOR, entrance, {"type": "entrance"})
+    for marker in (marker for marker in content.markers if marker.floor == floor.index):
+        names = "kind", "text", "number", "author", "written_at", "is_saved"
+        properties = {"type": "marker", "marker_id": marker.id}
+        properties |= {name: getattr(marker, name) for name in names}
+        properties["has_conflicts"] = bool(marker.conflicts)
+        if (route := routes.get(marker)) and route.reason:
+            properties["no_route"] = REASON_MESSAGES[route.reason]
+        point = shapely.Point(marker.position)
+        yield Feature(marker.label, _MARKER_COLORS[marker.kind], point, properties)

@@ -1,0 +1,70 @@
+// The map's position on the Earth: its refresh, the north arrow, and a point's coordinates.
+
+import { fetchJson } from "./api.js";
+import { createCard, createDefinitionList, createHint, createStack, updateChildren } from "./dom.js";
+import { state, updateState, watchState } from "./store.js";
+import { createTask } from "./tasks.js";
+import { TEXT_COLOR, drawLine, drawText } from "./views/symbols.js";
+
+const POLL_INTERVAL_MS = 3000;
+const ARROW_CENTER = [36, 80];
+const ARROW_RADIUS_PX = 14;
+
+export const refreshSite = createTask(async () => {
+  const site = await fetchJson("site");
+  if (JSON.stringify(site) !== JSON.stringify(state.site)) updateState({ site });
+});
+
+export function startSite() {
+  refreshSite();
+  setInterval(() => state.isConnected && refreshSite(), POLL_INTERVAL_MS);
+}
+
+/** Points along north at the entrance's position, which also holds in perspective. */
+export function drawNorthArrow(context, view) {
+  if (!state.site?.georeference) return;
+  const headingRad = (state.site.georeference.heading_deg * Math.PI) / 180;
+  const [x, y, z] = state.layout.entrance;
+  const start = view.projectPoint([x, y, z]);
+  const end = view.projectPoint([x - Math.sin(headingRad), y + Math.cos(headingRad), z]);
+  if (!start || !end) return;
+  const angle = Math.atan2(end[1] - start[1], end[0] - start[0]);
+  const getPoint = (turn, radius) =>
+    [Math.cos, Math.sin].map((f, axis) => ARROW_CENTER[axis] + radius * f(angle + turn));
+  const tip = getPoint(0, ARROW_RADIUS_PX);
+  drawLine(context, [getPoint(Math.PI, ARROW_RADIUS_PX), tip], TEXT_COLOR, 3);
+  drawLine(context, [getPoint(1, 7), tip, getPoint(-1, 7)], TEXT_COLOR, 3);
+  drawText(context, getPoint(0, ARROW_RADIUS_PX + 10), "N", 16);
+}
+
+function createCoordinateCard(answer, { georeference, has_conflict: hasConflict }) {
+  return createCard(
+    hasConflict ? "warning" : "",
+    "Coordinates",
+    createDefinitionList({
+      WGS84: `${answer.latitude_deg.toFixed(6)}, ${answer.longitude_deg.toFixed(6)}`,
+      UTM: `${answer.utm_zone}, ${answer.easting_m.toFixed(1)} E, ${answer.northing_m.toFixed(1)} N`,
+    }),
+    georeference.source === "operator" && createHint("An operator has set them from two points."),
+    hasConflict && createHint("Another tablet has set other coordinates. Set them again."),
+  );
+}
+
+/** Returns an element that shows the coordinates of the selected point, if the map has any. */
+export function createCoordinatePanel() {
+  const panel = createStack();
+  const refresh = createTask(async () => {
+    const { selection, site } = state;
+    if (!selection || !site?.georeference || state.tool !== "inspect") return;
+    const [x, y, z] = selection.position;
+    const answer = await fetchJson("coordinates", { query: { x, y, z } });
+    if (selection === state.selection && site === state.site) {
+      updateChildren(panel, createCoordinateCard(answer, site));
+    }
+  });
+  watchState(["selection", "site"], () => {
+    updateChildren(panel);
+    refresh();
+  });
+  return panel;
+}
