@@ -6,12 +6,15 @@ at the next beacon. Of the faults, only `destroy` applies.
 
 import math
 import random
+from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 from scipy.sparse.csgraph import connected_components, shortest_path
 
 from tilemesh.network.mesh import Neighbour
+from tilemesh.nodes.navigation.messages import Passages, Swath
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import RegionDispatcher, ScoutState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, FlightState
@@ -21,6 +24,8 @@ from tilemesh.world.motion.drone import Capture, Drone
 from tilemesh.world.radio.site import RadioSite
 
 _BEACON_INTERVAL_S = 2.0
+_BROADCAST_OVERHEAD_BYTES = 28
+_BROADCAST_DECODER = msgspec.msgpack.Decoder(Passages | Swath)
 _TABLET_STATE = FlightState(FlightPhase.LANDED, 0.0, 0.0, has_autopilot=True)
 
 
@@ -28,6 +33,7 @@ class Node:
     """The platform and the mesh of one `Navigation`."""
 
     localizer = None
+    max_broadcast_bytes = 238
 
     def __init__(self, swarm, node_id):
         self.swarm, self.node_id, self.t = swarm, node_id, 0.0
@@ -109,6 +115,10 @@ class Node:
     def set_search_blocked(self, is_blocked):
         self.is_search_blocked = is_blocked
 
+    def broadcast(self, now, payload, receivers=None):
+        self.swarm.broadcasts.append((self.node_id, payload, receivers))
+        return True
+
     def send_message(self, now, destination, message, traffic_class=None, key=None):
         self.swarm.messages.append((self.node_id, destination, message))
         self.swarm.message_sizes.append(len(encode_message(message)))
@@ -122,7 +132,7 @@ class Swarm:
         self.world, self.plan, self.t = world, world.create_mission_plan(b""), 0.0
         self.random = random.Random(f"{world.scenario.seed}/{seed}")
         self.operation_count, self.messages, self.message_sizes = 0, [], []
-        self.collision_times_s = {}
+        self.collision_times_s, self.broadcasts, self.broadcast_air_bytes = {}, [], Counter()
         self.launched_nodes = [Node(self, index) for index in range(self.plan.drone_count + 1)]
         self.nodes = dict(enumerate(self.launched_nodes))
         self._site, self.beacon_s = RadioSite(world), 0.0
@@ -158,6 +168,7 @@ class Swarm:
             self.beacon_s = t + _BEACON_INTERVAL_S
             self._update_links()
         self.regions.poll(t, self._locate_scouts)
+        self._deliver_broadcasts()
         messages, self.messages = self.messages, []
         for source, destination, message in messages:
             if isinstance(message, TaskStatus):
@@ -173,6 +184,33 @@ class Swarm:
             ):
                 del self.nodes[node_id]
 
+    def _deliver_broadcasts(self):
+        """A broadcast has no retries, so it is lost at the scenario's rate."""
+        radio, broadcasts, self.broadcasts = self.world.scenario.radio, self.broadcasts, []
+        if not broadcasts:
+            return
+        positions = np.array([node.get_position() for node in self.launched_nodes])
+        channels = np.arange(len(positions)) % max(radio.shared_channel * radio.channels - 1, 1)
+        for source, payload, receivers in broadcasts:
+            message = _BROADCAST_DECODER.decode(payload)
+            used_channels = np.unique(channels if receivers is None else channels[receivers])
+            air_bytes = len(used_channels) * (len(payload) + _BROADCAST_OVERHEAD_BYTES)
+            self.broadcast_air_bytes[type(message).__name__] += air_bytes
+            is_heard = self._measure_distances(positions, source) <= radio.range_m
+            for node_id in np.flatnonzero(is_heard & np.isin(channels, used_channels)).tolist():
+                if node_id in self.nodes and self.random.random() >= radio.loss:
+                    self.nodes[node_id].navigation.handle_message(self.t, source, message)
+
+    def _measure_distances(self, positions, source):
+        """Return the radio distance of each node, and inf for `source`."""
+        radio = self.world.scenario.radio
+        distances_m = self._site.compute_radio_distances(np.array(positions), source)
+        for other in np.flatnonzero(distances_m <= radio.range_m) if radio.model == "walls" else ():
+            wall_count = self._site.count_walls(tuple(positions[source]), tuple(positions[other]))
+            distances_m[other] += radio.wall_penalty_m * wall_count
+        distances_m[source] = np.inf
+        return distances_m
+
     def _locate_scouts(self):
         scouts = (node for node in self.list_drones() if node.get_uplink() and not node.is_relay)
         return {
@@ -186,11 +224,7 @@ class Swarm:
         phases = [node.get_flight_state().phase for node in nodes]
         distances_m = np.full((len(nodes), len(nodes)), np.inf)
         for relay in (node_id for node_id, node in self.nodes.items() if node.is_relay):
-            row = self._site.compute_radio_distances(np.array(positions), relay)
-            for other in np.flatnonzero(row <= radio.range_m) if radio.model == "walls" else ():
-                wall_count = self._site.count_walls(positions[relay], positions[other])
-                row[other] += radio.wall_penalty_m * wall_count
-            distances_m[relay], distances_m[relay, relay] = row, np.inf
+            distances_m[relay] = self._measure_distances(positions, relay)
         is_heard = distances_m <= radio.range_m
         costs = shortest_path(is_heard, indices=TABLET_ID, unweighted=True)
         is_relayed = is_heard & is_heard.T

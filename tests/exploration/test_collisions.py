@@ -1,4 +1,4 @@
-"""The known collisions, which `test_navigator.py` tolerates so that it can check the flights."""
+"""Flights among bars and furniture, in which no drone may collide."""
 
 import pytest
 
@@ -7,14 +7,8 @@ from testbed.exploration.swarm import Swarm
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.world.world import build_world
 
-COLLIDES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a drone enters unseen obstacles"
-)
 
-
-@pytest.mark.parametrize(
-    ("name", "seed"), [pytest.param("rebar", 101, marks=COLLIDES), ("home", 103)]
-)
+@pytest.mark.parametrize(("name", "seed"), [("rebar", 101), ("home", 103)])
 def test_no_drone_hits_a_bar_or_furniture(tmp_path, name, seed):
     swarm = Swarm(build_world(SITES[name](seed).load_scenario(tmp_path)))
     swarm.run_until(lambda: swarm.collision_times_s, 100)

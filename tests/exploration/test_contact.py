@@ -98,7 +98,6 @@ def test_landed_scout_that_hears_only_the_tablet_searches():
     assert is_searching((TABLET_ID,), has_majority=False, is_relay=False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the majority does not search")
 @pytest.mark.parametrize("seed", [3, 35])
 def test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority(seed):
     tower = ("building.floors=5", "building.collapse=0", "swarm.replicas=5")

@@ -18,8 +18,10 @@ from tilemesh.protocol.stations import (
     sort_farthest_first,
 )
 
-_CLIMB_DELAY: Final = 0.5
+_CLIMB_DELAY: Final = 0.3
 """More flight per metre of height, since the slowest climbers decide when a floor is done."""
+_LAST_FLOOR_SHARE: Final = 0.15
+"""More work for the top floor: its scouts wait for the way there, and get help from one side."""
 _SWATH_M: Final = 5.0
 """The floor area that a scout surveys per metre of flight."""
 _AREA_PER_SCOUT_M2: Final = 150.0
@@ -61,12 +63,14 @@ def _plan_areas(plan: MissionPlan, scout_count: int) -> Doubles:
     order = np.argsort(-transit_s, kind="stable")
     sector_s = (grid.side * grid.voxel_m) ** 2 / (_SWATH_M * navigation.speed_m_s)
     mean_survey_s = sector_s * len(points) / max(scout_count, 1)
+    works = 1 + _LAST_FLOOR_SHARE * (points[:, 2] > max(plan.floor_levels_m[-1], plan.entrance[2]))
+    mean_survey_s *= works.mean()
     shares = np.full(len(points), 1 / len(points))
     for _ in range(30):
         arrival_s = transit_s.copy()
         arrival_s[order] += np.cumsum(shares[order]) * scout_count * navigation.launch_interval_s
         survey_s = mean_survey_s + shares @ arrival_s - arrival_s
-        demands = 1 / np.maximum(survey_s, _MIN_SURVEY_SHARE * mean_survey_s)
+        demands = works / np.maximum(survey_s, _MIN_SURVEY_SHARE * mean_survey_s)
         shares = (shares + demands / demands.sum()) / 2
     layer_shares = shares.reshape(grid.roof_layer, -1)
     least = int(scout_count >= grid.roof_layer)

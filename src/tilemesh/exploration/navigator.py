@@ -115,6 +115,15 @@ class Navigator:
         return self._pilot is not None
 
     @property
+    def is_changing_floor(self) -> bool:
+        return self._pilot is not None and self._pilot.is_changing_floor
+
+    @property
+    def is_sweeping(self) -> bool:
+        is_exploring = self.get_activity() == "exploring"
+        return is_exploring and self._survey is not None and self._survey.is_sweeping
+
+    @property
     def is_search_blocked(self) -> bool:
         """Whether a search for contact is due, for which the battery does not suffice."""
         return self._search.is_active and not self.is_flying
@@ -197,6 +206,11 @@ class Navigator:
             self._pilot.stop_mapping()
         elif is_verified and not was_verified and not self.is_in_transit:
             self._pilot.start_mapping()
+
+    def record_pose_error(self, radius_m: float) -> None:
+        """Call this after `record_pose`, with inf for a pose that is not verified."""
+        if self._pilot is not None:
+            self._pilot.passages.pose_error = radius_m / self._table.grid.voxel_m
 
     def handle_frame(self, now: float, frame: SensorFrame) -> Command | None:
         pilot = self._pilot

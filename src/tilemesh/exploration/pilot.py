@@ -8,12 +8,13 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration import targets
-from tilemesh.exploration.arrays import Mask
+from tilemesh.exploration.arrays import Flags, Mask
 from tilemesh.exploration.blocks import OUTDOORS, get_slot
 from tilemesh.exploration.cost_field import BARRIER_COST, CostField, count_zones
 from tilemesh.exploration.frontiers.cell_map import COST_BYTES
 from tilemesh.exploration.frontiers.recording import record_cells
 from tilemesh.exploration.outdoors import Outdoors
+from tilemesh.exploration.passages.guide import PassageGuide
 from tilemesh.exploration.path import Path
 from tilemesh.exploration.reachability import (
     NODE_OPERATIONS,
@@ -21,7 +22,8 @@ from tilemesh.exploration.reachability import (
 )
 from tilemesh.exploration.sector_summary import summarize_sectors
 from tilemesh.exploration.sector_table import SectorTable
-from tilemesh.exploration.sectors import get_sector
+from tilemesh.exploration.sectors import get_sector, has_rooms
+from tilemesh.exploration.sweep.swaths import MARK_OPERATIONS
 from tilemesh.exploration.voxel_map import MAX_RANGE, VoxelMap, count_map_bytes
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.geometry import Vector
@@ -44,13 +46,19 @@ _GLANCE_SHARE: Final = 0.2
 """Of the field of view: how far a cautious drone looks to either side of its heading."""
 _AHEAD_SHARE: Final = 0.33
 """Of the field of view: the largest angle between a cautious drone's yaw and its heading."""
+_SWING_SHARE: Final = 0.35
+"""Of the field of view: how far a drone looks to either side of its way through passages."""
 _WINDOW_SECTORS: Final = 8
 _MIN_TREE_SIZE: Final = 4
 _ENCLOSED_TIMEOUT_S: Final = 4.0
 _RAY_COUNT: Final = 110
 _GOLDEN_ANGLE_RAD: Final = math.pi * (3 - math.sqrt(5))
 _VIEW_RANGE_SHARE: Final = 0.85
+_SWATH_SHARE: Final = 0.82
+"""Of the range of a view. Farther out, one pass leaves too much unseen."""
 _TRANSIT_WEIGHTS: Final = targets.TransitWeights()
+_OPENING_SEARCH_WEIGHTS: Final = targets.TransitWeights(reversal=0.5, visit=6.0)
+"""A drone that looks for an opening in a slab should not circle below its goal."""
 _VIEW_WEIGHTS: Final = targets.ViewWeights()
 
 
@@ -58,7 +66,7 @@ def estimate_pilot_bytes(table: SectorTable) -> int:
     """Return the size of the voxel map, the cost fields and a path."""
     cost_bytes = 4 * count_zones(table.grid, table.flags)
     cost_bytes += COST_BYTES * len(table.cells.flags) if table.cells else 0
-    return count_map_bytes(table.grid.mask_count) + cost_bytes + 40_000
+    return count_map_bytes(table.grid.mask_count) + cost_bytes + 46_000
 
 
 class Pilot:
@@ -70,11 +78,14 @@ class Pilot:
         charge: ChargeOperations,
     ) -> None:
         self._table, self.grid = table, table.grid
-        self._random, self._charge, self._is_mapping = generator, charge, False
+        self._random, self._charge, self.is_mapping = generator, charge, False
         # Each drone has its own lattice, so a gap that is too narrow in one is open in another.
         x, y, z = (o - generator.random() * self.grid.voxel_m for o in self.grid.origin_m)
         self.voxels = VoxelMap((x, y, z), self.grid.voxel_m, charge, self.grid.mask_count)
         self._outdoors = Outdoors(self.grid, self.voxels.convert_to_voxels(entrance), charge)
+        self.passages = PassageGuide(table.passages, self.voxels, charge)
+        self.is_changing_floor = False
+        """Whether the latest plan leads to another floor, where passages can help."""
         self._turned_rad = 0.0
         """The sum of the frames' fields of view. Less than a full turn can hide the outdoors."""
         self.has_clear_start = True
@@ -142,6 +153,9 @@ class Pilot:
         if self.voxels.has_seen_thin_object:
             self._caution_s = now + _CAUTION_S
         turn_rad = (select_turn and select_turn(yaw_rad, view_rad)) or _YAW_STEP_SHARE * view_rad
+        if (heading_rad := self.passages.heading_rad) is not None:
+            turn_rad = math.remainder(heading_rad - yaw_rad, math.tau)
+            turn_rad += math.copysign(_SWING_SHARE * view_rad, turn_rad)
         if waypoint and now < self._caution_s:
             waypoint, turn_rad = self._look_ahead(waypoint, yaw_rad, view_rad)
         return waypoint and self.voxels.convert_to_metres(waypoint), yaw_rad + turn_rad
@@ -161,11 +175,11 @@ class Pilot:
 
     def start_mapping(self) -> None:
         """Count the frames from now on as coverage, and none of the earlier ones."""
-        self._is_mapping = True
+        self.is_mapping = True
         self.voxels.forget_distant_voxels()
 
     def stop_mapping(self) -> None:
-        self._is_mapping = False
+        self.is_mapping = False
 
     def forget_reopened_sectors(self) -> None:
         """Make the reopened sectors unknown again, if they are near enough to be in the map."""
@@ -184,6 +198,8 @@ class Pilot:
     def select_transit_target(self, now: float, tree: Records, goal: int) -> int:
         """Return the node that leads toward the zone `goal`."""
         voxels, self._is_in_transit = self.voxels, True
+        if (node := self._select_passage_target(now, tree, goal)) >= 0:
+            return node
         field, sector = self._field, self.sector
         is_current = now < self._field_s + _FIELD_INTERVAL_S and not self.is_goal_enclosed
         if field is None or field.source != goal or not is_current or self.zone >= len(field.costs):
@@ -203,11 +219,26 @@ class Pilot:
             self._table.flags,
             field.costs,
             self._target,
-            _TRANSIT_WEIGHTS,
+            _OPENING_SEARCH_WEIGHTS if self.is_changing_floor else _TRANSIT_WEIGHTS,
         )
 
+    def _select_passage_target(self, now: float, tree: Records, goal: int) -> int:
+        """Return a node on the way through passages, or -1. Their routes know no walls."""
+        grid = self.grid
+        if max(goal, self.zone) >= grid.sector_count or has_rooms(self._table.flags):
+            return -1
+        center = grid.get_center(goal)
+        if not self.passages.list_slabs(center[2]):
+            return -1
+        self.is_changing_floor = True
+        if now >= self._caution_s:
+            self.passages.add_seen_passages(now)
+        if (node := self.passages.select_target(now, tree, center)) >= 0:
+            self.discard_cost_field()
+        return node
+
     def select_viewpoint(
-        self, tree: Records, values: Floats, outdoor_value: float
+        self, tree: Records, values: Floats, outdoor_value: float, flags: Flags | None = None
     ) -> tuple[int, float]:
         """Return the best viewpoint, and the m3 that it shows per metre, weighted by `values`."""
         indices = np.arange(_RAY_COUNT)
@@ -221,7 +252,7 @@ class Pilot:
             self.voxels.visit_counts,
             tree,
             self.grid,
-            self._table.flags,
+            self._table.flags if flags is None else flags,
             values,
             rays,
             self._view_range,
@@ -234,13 +265,15 @@ class Pilot:
 
     def _record_cells(self, tree: Records) -> None:
         table, self.linked_nodes = self._table, None
-        if self._is_mapping and table.cells is None and table.may_have_cells and table.needs_cells:
+        if self.is_mapping and table.cells is None and table.may_have_cells and table.needs_cells:
             table.start_cells()
-        if self._is_mapping and table.cells and self._turned_rad > 0.99 * math.tau:
+        if self.is_mapping and table.cells and self._turned_rad > 0.99 * math.tau:
             self.linked_nodes = record_cells(table.cells, self.voxels, tree, self._charge)
 
     def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
         voxels, grid, flags = self.voxels, self.grid, self._table.flags
+        if self.is_changing_floor:
+            self.passages.apply_passages(now, is_cautious=now < self._caution_s)
         tree = build_tree(voxels.window, voxels.point, grid.extent)
         is_enclosed = len(tree) < _MIN_TREE_SIZE and now > self._unenclosed_s + _ENCLOSED_TIMEOUT_S
         if is_enclosed and (self.has_clear_start or self._turned_rad > math.tau):
@@ -257,13 +290,18 @@ class Pilot:
             self._outdoors.label_blocks(voxels, tree, self._table)
             self._charge(
                 summarize_sectors(
-                    voxels.window, voxels.labels, voxels.point, grid, flags, self._is_mapping
+                    voxels.window, voxels.labels, voxels.point, grid, flags, self.is_mapping
                 )
             )
+            if self.is_mapping:
+                radius = _SWATH_SHARE * self._view_range
+                self._table.swaths.mark_around(voxels.window, voxels.point, radius)
+                self._charge(MARK_OPERATIONS)
         self._record_cells(tree)
         self.has_seen_more = not np.array_equal(seen_octants, flags.astype(np.uint8))
         del seen_octants
-        self._is_in_transit = False
+        self._is_in_transit = self.is_changing_floor = False
+        self.passages.heading_rad = None
         self._path = Path(tree, select_target(now, tree), self._charge)
         self._plan_s = now + (_TRANSIT_PLAN_INTERVAL_S if self._is_in_transit else _PLAN_INTERVAL_S)
         return self._path.find_waypoint(voxels)

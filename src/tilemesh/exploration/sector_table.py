@@ -22,6 +22,7 @@ from tilemesh.exploration.compression import deflate, inflate
 from tilemesh.exploration.cost_field import has_rare_openings
 from tilemesh.exploration.deployment import plan_first_claims, plan_first_goals
 from tilemesh.exploration.frontiers.cell_map import CellMap, has_memory_for_cells
+from tilemesh.exploration.passages.table import PassageTable
 from tilemesh.exploration.sectors import (
     COMPLETE,
     DOOR,
@@ -38,6 +39,7 @@ from tilemesh.exploration.sectors import (
     is_finished,
     split_sector,
 )
+from tilemesh.exploration.sweep.swaths import Swaths
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, ChargeOperations, Integers
 from tilemesh.protocol.messages import Payload
@@ -96,6 +98,8 @@ class SectorTable:
         self.flags[-1] = COMPLETE
         self.reopened_sectors = np.empty(0, np.uint16)
         """Those that this node has to see itself, whatever others report."""
+        self.passages = PassageTable(grid, charge)
+        self.swaths = Swaths(grid)
         self.is_open_sided = False
         """Whether this node has found the building so open that it ignores the outdoor zones."""
         self.cells: CellMap | None = None
@@ -122,7 +126,8 @@ class SectorTable:
 
     @property
     def nbytes(self) -> int:
-        return 4000 + 4 * len(self.flags) + 4 * len(self.claimed_sectors) + 33 * self._page_count
+        array_bytes = 4 * len(self.flags) + 4 * len(self.claimed_sectors) + 33 * self._page_count
+        return 4000 + array_bytes + self.passages.nbytes + self.swaths.nbytes
 
     @property
     def claim_expiry_s(self) -> Integers:

@@ -26,6 +26,7 @@ from tilemesh.exploration.sectors import (
     has_rooms,
     is_finished,
 )
+from tilemesh.exploration.sweep.policy import Sweep
 from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
@@ -98,6 +99,7 @@ class Survey:
         self._yield_s, self._timed_out_goal = math.inf, -1
         self._has_new_region = self._has_major_views = False
         self._has_major_goal = True
+        self._sweep, self.is_sweeping = Sweep(node_id, plan, table, charge), False
 
     @property
     def has_work(self) -> bool:
@@ -121,6 +123,11 @@ class Survey:
     def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         step_s, self._planned_s = min(now - self._planned_s, _MAX_STEP_S), now
         self._own_zone = pilot.zone
+        node = self._select_sweep_target(pilot, now, tree, step_s)
+        self._has_new_region |= self.is_sweeping and node < 0 and not self.is_deploying
+        self.is_sweeping = node >= 0
+        if self.is_sweeping:
+            return node
         if self._is_perimeter and self._own_zone >= self._grid.sector_count and now < self._start_s:
             self._is_outdoor_goal, self._idle_s = True, self._start_s + self._transit_s
         if self._has_new_region or (
@@ -159,6 +166,26 @@ class Survey:
             pilot.discard_cost_field()
             self._select_goal(now)
         return view if self._has_views else 0
+
+    def _select_sweep_target(self, pilot: Pilot, now: float, tree: Records, step_s: float) -> int:
+        """On open floors, return a node of the first pass while it lasts, and otherwise -1."""
+        table, goal = self._table, self.goal
+        if len(table.reopened_sectors) or table.cells or table.needs_cells or not pilot.is_mapping:
+            return -1
+        if self.is_deploying and goal is not None:
+            if self._grid.get_layer(goal) != self._grid.get_layer(pilot.sector):
+                return -1
+            if self._sweep.is_first_goal_due(pilot, now, goal):
+                table.claim_sector(now, self._node_id, goal)
+                node = pilot.select_transit_target(now, tree, goal)
+                self._elapsed_s += step_s
+                is_late = self._elapsed_s > _TRANSIT_TIMEOUT_FACTOR * self._transit_s
+                if not (is_late or pilot.is_goal_enclosed):
+                    return node
+            self.is_deploying, self._has_new_region = False, True
+        if (node := self._sweep.select_target(pilot, now, tree)) >= 0:
+            self.goal, self._has_major_goal = self._sweep.gap, True
+        return node
 
     def _move_goal_indoors(self, now: float, goal: int) -> None:
         """Among rooms, move a goal that is beyond the entrance floor's outer walls inside them."""

@@ -34,6 +34,8 @@ _PROBE_LENGTH: Final = 13
 _PROBE_DEPTH: Final = 4
 _FULL_TURN_FRAMES: Final = 4
 _OUTDOOR_SITE_COST: Final = 50.0
+_SLOPE_SITE_COST: Final = 15.0
+"""Per voxel of uneven ground. From stairs, a drone can drop to below its floor."""
 
 
 class TransitWeights(NamedTuple):
@@ -293,12 +295,13 @@ def select_landing_site(
             cost += _OUTDOOR_SITE_COST
         if cost >= least or node.is_narrow or not lowest_z < node.z <= goal[2] + 2:
             continue
-        is_supported = True
+        low, high = node.z + 0, lowest_z
         for column in range(9):
             x, y, z = node.x + column % 3 * 2 - 2, node.y + column // 3 * 2 - 2, node.z + 0
             while z >= lowest_z and not has_state(window, OCCUPIED, x, y, z):
                 z -= 1
-            is_supported &= z >= lowest_z
-        if is_supported:
+            low, high = min(low, z), max(high, z)
+        cost += _SLOPE_SITE_COST * max(high - low - 1, 0)
+        if low >= lowest_z and cost < least:
             best, least = index, cost
     return best

@@ -9,10 +9,12 @@ from tilemesh.exploration import goals
 from tilemesh.exploration.far_readings import infer_gap_depths
 from tilemesh.exploration.floor_survey import FloorSurvey
 from tilemesh.exploration.frontiers.survey import FrontierSurvey
+from tilemesh.exploration.passages.table import PASSAGE, encode_passages
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.relay_site import select_relay_site
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms, is_finished
+from tilemesh.exploration.sweep.policy import Sweep
 from tilemesh.exploration.targets import select_landing_site
 from tilemesh.exploration.trail import Trail
 from tilemesh.model.kernel import Records, ignore_operations
@@ -26,8 +28,8 @@ def load_exploration_kernels() -> None:
     """Steer by a few frames, the last without readings. This compiles if Numba's cache is cold."""
     plan = MissionPlan(
         key=b"",
-        grid=TileGrid((0, 0, 0), (2, 1, 1)),
-        floor_levels_m=(0,),
+        grid=TileGrid((0, 0, 0), (2, 1, 2)),
+        floor_levels_m=(0, 3),
         entrance=(1, 2, 1.5),
         drone_count=2,
         replica_count=1,
@@ -38,6 +40,9 @@ def load_exploration_kernels() -> None:
     pilot.start_mapping()
     store = VerificationStore(plan.grid)
     floor_survey = FloorSurvey(plan, table, store, random.Random(0), ignore_operations)
+    sweep, box = Sweep(2, plan, table, ignore_operations), np.zeros(1, PASSAGE)
+    box["start"], box["stop"] = (20, 5, 5), (30, 15, 25)
+    passage = encode_passages(0.0, box)
 
     def select_target(now: float, tree: Records) -> int:
         values = goals.compute_values(grid, table.claimed_sectors, 0, 1.0)
@@ -47,6 +52,12 @@ def load_exploration_kernels() -> None:
         goals.move_into_footprint(grid, flags, 0)
         pilot.select_viewpoint(tree, values, 0.0)
         pilot.select_transit_target(now, tree, 0)
+        pilot.passages.add_seen_passages(0.0)
+        pilot.passages.apply_passages(0.0, is_cautious=False)
+        table.passages.merge_coded_passages(0.0, passage, 0.0)
+        pilot.passages.select_target(0.0, tree, grid.get_center(grid.sector_count - 1))
+        sweep.is_first_goal_due(pilot, 0.0, 0)
+        sweep.select_target(pilot, 0.0, tree)
         Trail(plan.entrance, ignore_operations).select_target(pilot, now, tree)
         select_landing_site(pilot.voxels.window, pilot.voxels.labels, tree, pilot.voxels.point, 0)
         point = pilot.voxels.point

@@ -4,7 +4,7 @@ from typing import Final
 
 from tilemesh.exploration.frontiers.cell_map import CellDigest, CellUpdate
 from tilemesh.exploration.sector_table import Digest, Update
-from tilemesh.protocol.messages import Message, Unsigned
+from tilemesh.protocol.messages import Message, Payload, Unsigned
 
 
 class Gossip(Message, frozen=True, tag=24):
@@ -18,6 +18,23 @@ class CellGossip(Message, frozen=True, tag=170):
 
     update: CellUpdate
     digest: CellDigest | None = None
+
+
+class Passages(Message, frozen=True, tag=160):
+    """A broadcast of free boxes through the slabs."""
+
+    slab_count: Unsigned
+    """Of the slabs below the sender."""
+    boxes: Payload
+
+
+class Swath(Message, frozen=True, tag=161):
+    """A scout's broadcast of what is swept around it."""
+
+    sector: Unsigned
+    """Where the scout is."""
+    claim: Unsigned
+    quadrants: Payload
 
 
 class FloorRequest(Message, frozen=True, tag=113):
@@ -35,4 +52,13 @@ class FloorAssignment(Message, frozen=True, tag=114):
     """Empty if the map has no floor left to verify."""
 
 
-NAVIGATION_MESSAGE_TYPES: Final = (Gossip, CellGossip, FloorRequest, FloorAssignment)
+PeerMessage = Gossip | CellGossip | Passages | Swath
+"""Those that only `Navigation` handles."""
+NAVIGATION_MESSAGE_TYPES: Final = (
+    Gossip,
+    CellGossip,
+    Passages,
+    Swath,
+    FloorRequest,
+    FloorAssignment,
+)

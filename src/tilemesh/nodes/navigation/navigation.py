@@ -1,5 +1,6 @@
 """Steers one node, takes the tablet's tasks, and gossips with its neighbours."""
 
+import math
 from collections.abc import Iterable
 from typing import Any, Final
 
@@ -7,6 +8,7 @@ import numpy as np
 
 from tilemesh.exploration.contact import Links
 from tilemesh.exploration.navigator import Command, Navigator
+from tilemesh.exploration.passages.table import MAX_TABLE_BYTES
 from tilemesh.exploration.pilot import estimate_pilot_bytes
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.trail import TRAIL_BYTES
@@ -17,7 +19,9 @@ from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.cell_gossip import CellGossiper
 from tilemesh.nodes.navigation.gossip import Gossiper
-from tilemesh.nodes.navigation.messages import CellGossip, Gossip
+from tilemesh.nodes.navigation.messages import CellGossip, Gossip, Passages, PeerMessage, Swath
+from tilemesh.nodes.navigation.passage_exchange import PassageExchange
+from tilemesh.nodes.navigation.swath_exchange import SwathExchange
 from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
@@ -31,7 +35,8 @@ def estimate_flight_bytes(plan: MissionPlan) -> int:
         SectorTable(plan, ignore_operations),
         Localizer(plan.grid, plan.floor_levels_m),
     )
-    return table.nbytes + TRAIL_BYTES + estimate_pilot_bytes(table) + localizer.nbytes
+    table_bytes = table.nbytes + MAX_TABLE_BYTES + table.swaths.quadrants.nbytes
+    return table_bytes + TRAIL_BYTES + estimate_pilot_bytes(table) + localizer.nbytes
 
 
 class Navigation:
@@ -48,6 +53,8 @@ class Navigation:
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossiper, self._tick_s = Gossiper(context, self.table), 0.0
         self._cell_gossiper = CellGossiper(context, self.table)
+        self._passage_exchange = PassageExchange(context, self.table)
+        self._swath_exchange = SwathExchange(context, self.table)
         self._has_awaited_launch = False
         self._task: PriorityRegion | None = None
         self.deadline_s = 0.0
@@ -57,6 +64,10 @@ class Navigation:
     @property
     def is_in_transit(self) -> bool:
         return self.navigator is not None and self.navigator.is_in_transit
+
+    @property
+    def _has_landed(self) -> bool:
+        return self._platform.get_flight_state().phase >= FlightPhase.LANDED
 
     def get_status(self) -> dict[str, Any]:
         navigator = self.navigator
@@ -69,15 +80,23 @@ class Navigation:
             if localizer := self._platform.localizer:
                 position = tuple(frame.position.tolist())
                 navigator.record_pose(now, position, localizer.is_verified, localizer.shift_count)
+                radius_m = localizer.uncertainty_m if localizer.is_verified else math.inf
+                navigator.record_pose_error(radius_m)
             self._execute_command(navigator.handle_frame(now, frame))
 
     def handle_message(
-        self, now: float, source: int, message: Gossip | CellGossip | PriorityRegion
+        self, now: float, source: int, message: PeerMessage | PriorityRegion
     ) -> None:
         if isinstance(message, CellGossip):
             self._cell_gossiper.handle_gossip(now, source, message)
         elif isinstance(message, Gossip):
             self._gossiper.handle_gossip(now, source, message)
+        elif isinstance(message, Passages):
+            if not self._has_landed:
+                self._passage_exchange.handle_passages(now, message)
+        elif isinstance(message, Swath):
+            if not self._is_relay:
+                self._swath_exchange.handle_swath(now, source, message)
         elif message.task_id:
             status = TaskStatus(message.task_id, self._handle_task(message))
             self._send_message(now, source, status, TrafficClass.CONTROL, key="task")
@@ -119,6 +138,12 @@ class Navigation:
             links = self._read_links()
             position = platform.get_position()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
+            if navigator.is_changing_floor:
+                self._passage_exchange.poll(now)
+            elif self._has_landed:
+                self.table.passages.clear()
+            if navigator.is_sweeping:
+                self._swath_exchange.poll(now)
             self.nbytes = self._count_bytes()
             mesh.set_search_blocked(navigator.is_search_blocked)
             if navigator.is_relay != self._is_relay:

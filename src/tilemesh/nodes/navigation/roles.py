@@ -12,7 +12,7 @@ from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.navigation.floor_client import FloorClient
 from tilemesh.nodes.navigation.floor_dispatch import FloorDispatcher
 from tilemesh.nodes.navigation.map_gaps import MapGaps
-from tilemesh.nodes.navigation.messages import CellGossip, FloorAssignment, FloorRequest, Gossip
+from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest, PeerMessage
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
@@ -35,9 +35,9 @@ class _NavigationMixin(MeshNode):
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         is_region = isinstance(message, PriorityRegion) and message.is_marked
-        if isinstance(message, Gossip | CellGossip | PriorityRegion):
+        if isinstance(message, PeerMessage | PriorityRegion):
             self._navigation.handle_message(now, source, message)
-        if is_region or not isinstance(message, Gossip | CellGossip | PriorityRegion):
+        if is_region or not isinstance(message, PeerMessage | PriorityRegion):
             super()._handle_message(now, source, message)
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
