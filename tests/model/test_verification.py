@@ -17,17 +17,20 @@ from tilemesh.model.sampling.sample_store import TileSamples
 from tilemesh.model.verification import codec, layer
 from tilemesh.model.verification.layer import Verdict, Verdicts
 from tilemesh.model.verification.store import VerificationStore
+from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.messages import Quality
 
 FLOOR_M = 0.15
 DECK = create_holed_deck(FLOOR_M, 6, 6, 0.5)
 """Its hole is outside the tile."""
+WIDE_GRID, CENTER_TILE = TileGrid((-4, -4, 0), (3, 3, 1)), 4
+"""The margin of a verified pixel reaches into the adjacent tiles."""
 CENTERS_M = (np.arange(16) + 0.5) / 4
 
 
 def fly_around(scene, seed, heights_m=(0.9, 1.3, 1.7), radii_m=(1.5, 3.5), z=FLOOR_M, count=40):
     """Return the verdicts after level frames from random positions around the tile's centre."""
-    random, store = np.random.default_rng(seed), VerificationStore(GRID)
+    random, store = np.random.default_rng(seed), VerificationStore(WIDE_GRID)
     angles, distances_m = random.uniform(0, 2 * np.pi, count), random.uniform(*radii_m, count)
     heights_m = z + random.choice(heights_m, count)
     positions = np.c_[2 + distances_m * np.cos(angles), 2 + distances_m * np.sin(angles), heights_m]
@@ -35,7 +38,7 @@ def fly_around(scene, seed, heights_m=(0.9, 1.3, 1.7), radii_m=(1.5, 3.5), z=FLO
     for index, frame in enumerate(frames):
         store.add_frame(index / 2, frame)
         if index % 8 == 7:
-            verdicts = store.get_verdicts(0)
+            verdicts = store.get_verdicts(CENTER_TILE)
             yield verdicts.values.max(axis=2) if verdicts else np.zeros((16, 16), np.uint8)
 
 
@@ -89,6 +92,29 @@ def test_open_grid_is_never_verified(seed):
         scene += create_box((start, start + 0.04), (0.5, 3.5), heights_m)
         scene += create_box((0.5, 3.5), (start, start + 0.04), heights_m)
     assert not mark_ever_verified(scene, seed, z=z)[2:14, 2:14].any()
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_floor_beside_a_grating_that_stops_every_ray_is_verified(seed):
+    """Its gaps of 0.15 m are hardly wider than its bars are deep."""
+    x, y = np.random.default_rng(seed).uniform(1.2, 2, 2)
+    scene, heights_m = create_holed_deck(FLOOR_M, x, y, 0.8), (FLOOR_M - 0.1, FLOOR_M)
+    for offset in (0.2, 0.4, 0.6):
+        scene += create_box((x + offset, x + offset + 0.05), (y, y + 0.8), heights_m)
+        scene += create_box((x, x + 0.8), (y + offset, y + offset + 0.05), heights_m)
+    is_verified = mark_ever_verified(scene, seed, radii_m=(2.5, 4), count=60)
+    margins = (mark_overlap(low - 0.125, low + 0.925) for low in (x, y))
+    assert not is_verified[np.ix_(*margins)].any()
+    assert is_verified.mean() > 0.3
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_far_side_of_a_ridge_is_no_drop(seed):
+    ridge = [
+        [(x, y, FLOOR_M + 0.7 * (x == 2)) for x in (2, foot_x) for y in (-1, 5)]
+        for foot_x in (0.8, 3.2)
+    ]
+    assert not (np.array(list(fly_around(DECK + ridge, seed))) == Verdict.DROP).any()
 
 
 @pytest.mark.parametrize("seed", range(6))

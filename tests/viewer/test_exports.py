@@ -189,8 +189,9 @@ def test_las_states_its_coordinate_system_and_no_false_value_range(run_directory
     ] * 2
 
 
-def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tmp_path):
-    paths = export_map(run_directory, tmp_path / "map.pgm", at_s=25)
+@pytest.mark.parametrize("at_s", [25, 65])
+def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tmp_path, at_s):
+    paths = export_map(run_directory, tmp_path / "map.pgm", at_s=at_s)
     assert [path.name for path in paths] == [
         "map.pgm",
         "map.yaml",
@@ -204,7 +205,7 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         magic, size, _, pixels = (tmp_path / description["image"]).read_bytes().split(b"\n", 3)
         assert (magic, size) == (b"P5", b"80 64")
         occupancy = 1 - np.frombuffer(pixels, np.uint8).reshape(64, 80)[::-1].T / 255
-        plan = tablet_map.get_floor_plan(tablet_map.archive.read_snapshot(25), floor)
+        plan = tablet_map.get_floor_plan(tablet_map.archive.read_snapshot(at_s), floor)
         spaces = plan.spaces
         assert {Space.FREE, Space.BLOCKED, Space.UNKNOWN} <= set(spaces.flat)
         is_free = occupancy < description["free_thresh"]
@@ -213,6 +214,8 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         assert not is_free[~(is_floor & plan.is_verified)].any()
         is_at_level = np.abs(plan.elevation_m - np.median(plan.elevation_m[is_floor])) < 0.05
         is_flat = ndimage.minimum_filter(is_floor & is_at_level, 3)
+        # Three upright patches are a low beam, which is occupied even if the floor is level.
+        is_flat &= ndimage.maximum_filter(plan.obstacle_m, 3) < 0.1
         assert is_flat.sum() > 50
         assert is_free[is_flat & (plan.verdicts == Verdict.FLAT)].all()
         is_unknown = (is_flat & ~plan.is_verified) | (spaces == Space.UNKNOWN)

@@ -119,7 +119,7 @@ def test_hole_that_the_map_covers_is_red_once_rays_have_passed_through_it():
     building.volume.verdicts[20:22, 20:22, 0] = Verdict.DROP
     plan = building.compute_plan(0)
     assert (plan.spaces[19:23, 19:23] == Space.HOLE).all()
-    assert not plan.is_verified[19:23, 19:23].any()
+    assert not plan.is_verified[18:24, 18:24].any()
     building.add_box((4, 0, 0), (7, 5, 2.9))
     building.add_box((4, 6.25, 0), (7, 12, 2.9))
     route = building.find_route(PERSON, 0, 10, 6)

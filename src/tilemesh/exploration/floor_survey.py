@@ -15,6 +15,7 @@ from tilemesh.exploration import floor_views
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.model.kernel import ChargeOperations, Records
+from tilemesh.model.verification.open_floor import weigh_heights
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
@@ -23,9 +24,9 @@ from tilemesh.protocol.stations import estimate_flight_s
 _MIN_UTILITY: Final = 0.1
 _MIN_TASK_UTILITY: Final = 0.01
 """Below this, a scout moves to its next sector, or ends."""
-_LEAVE_UTILITY: Final = 1.2
+_LEAVE_UTILITY: Final = 0.4
 """The same while a sector is unvisited."""
-_NEARLY_FINISHED_UTILITY: Final = 1.5
+_NEARLY_FINISHED_UTILITY: Final = 0.6
 _VISIT_DISTANCE_M: Final = 3.5
 _TARGET_VIEW_HEIGHT_M: Final = 1.2
 _SECTOR_FLIGHT_M: Final = 12.0
@@ -99,7 +100,7 @@ class FloorSurvey:
             return None
         position = pilot.voxels.convert_to_metres(pilot.voxels.point)
         gains, count = floor_views.measure_gains(
-            self._create_sight(pilot), self._list_needs(), position
+            self._create_sight(pilot), self._list_needs(), position, 1.0
         )
         self._charge(floor_views.NEED_OPERATIONS * count)
         turns_rad = view_rad * (_TURN_SHARES + self._random.uniform(-0.05, 0.05))
@@ -133,12 +134,21 @@ class FloorSurvey:
 
     def _create_sight(self, pilot: Pilot) -> floor_views.Sight:
         voxels, voxel_m = pilot.voxels, self._table.grid.voxel_m
-        distance_m = self._store.sweep_distance_m
+        store = self._store
         return floor_views.Sight(
-            voxels.window, voxels.origin_m, voxel_m, distance_m, pilot.view_slope
+            voxels.window,
+            voxels.origin_m,
+            voxel_m,
+            store.sweep_distance_m,
+            pilot.view_slope,
+            store.focal_length,
+            store.pixel_m,
         )
 
     def _list_needs(self) -> Records:
         needs, is_assigned = self._store.list_needs(), np.zeros(len(self._table.flags), np.bool_)
         is_assigned[self._sectors] = True
-        return needs[floor_views.mark_assigned_needs(needs, self._table.grid, is_assigned)]
+        needs = needs[floor_views.mark_assigned_needs(needs, self._table.grid, is_assigned)]
+        if not self.is_task:
+            needs["weight"] *= weigh_heights(self._plan.floor_levels_m, needs["position"][:, 2])
+        return needs

@@ -10,7 +10,14 @@ from tilemesh.exploration.blocks import OCCUPIED, has_state
 from tilemesh.exploration.sectors import SectorGrid, get_sector
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Integers, Record, Records
-from tilemesh.model.verification.columns import FIRST_SLICE_M, HORIZON_M, SLICE_COUNT, SLICE_M
+from tilemesh.model.verification.columns import (
+    FIRST_SLICE_M,
+    HORIZON_M,
+    MIN_SWEEPS,
+    SLICE_COUNT,
+    SLICE_M,
+)
+from tilemesh.model.verification.frame_evidence import BAR_M, compute_solid_score, compute_sweeps
 from tilemesh.protocol.geometry import Vector
 
 AZIMUTH_COUNT: Final = 24
@@ -18,16 +25,18 @@ NEED_OPERATIONS: Final = 250
 """Per need in range of a position."""
 
 _CANDIDATE_COUNT: Final = 36
-_FIXED_COST_M: Final = 8.0
+_FIXED_COST_M: Final = 4.0
 _MIN_HEIGHT_M: Final = 0.5
 _MAX_HEIGHT_M: Final = 2.3
 """Above the floor that a viewpoint is sampled for."""
 _SIGHT_HEIGHT_M: Final = 0.5
-_MIN_SUPPORT_SLOPE: Final = 0.25
-_MIN_DISTANCE_M: Final = 0.5
-_FULL_GAIN_M: Final = 3.5
-_TYPICAL_SQUARE_SUM: Final = 14_000.0
-"""Of the deficits of an untouched need."""
+_MIN_DISTANCE_M: Final = 0.8
+_DEPTH_SHARE: Final = 0.92
+"""The mean depth of a point in the image, relative to its horizontal distance."""
+_DWELL_FRAME_COUNT: Final = 2.0
+_SUPPORT_FACTOR: Final = 4.0
+"""Makes an untouched column's deficit of support weigh as much as that of one slice."""
+_TYPICAL_DEFICIT: Final = 150.0
 
 
 class Sight(NamedTuple):
@@ -38,6 +47,8 @@ class Sight(NamedTuple):
     voxel_m: float
     max_distance_m: float
     max_slope: float
+    focal_length: float
+    pixel_m: float
 
 
 @compile_kernel
@@ -68,34 +79,57 @@ def _is_visible(sight: Sight, position: Vector, dx: float, dy: float, dz: float)
 
 
 @compile_kernel
-def _measure_progress(need: Record, distance_m: float, height_m: float, max_slope: float) -> float:
-    """Return the share of a need that a view addresses. Its largest deficits count most."""
-    weight = total = float(need.deficits[0]) ** 2
-    weight *= _MIN_SUPPORT_SLOPE < height_m / distance_m < max_slope
+def _measure_progress(
+    sight: Sight, need: Record, distance_m: float, height_m: float, frame_count: float
+) -> float:
+    """Return by how much `frame_count` frames shorten the vector of a need's deficits."""
+    depth_m = _DEPTH_SHARE * distance_m
+    ray_count = (sight.pixel_m * sight.focal_length) ** 2 * height_m / depth_m**3
+    gain = frame_count * ray_count * compute_solid_score(distance_m)
+    gain *= height_m < sight.max_slope * distance_m
+    before = (_SUPPORT_FACTOR * need.deficits[0]) ** 2
+    after = (_SUPPORT_FACTOR * max(need.deficits[0] - gain, 0)) ** 2
+    gain = frame_count * compute_sweeps(BAR_M * sight.focal_length / depth_m)
     for index in range(SLICE_COUNT):
         offset_m = abs(FIRST_SLICE_M + (index + 0.5) * SLICE_M - height_m)
-        square = float(need.deficits[index + 1]) ** 2
-        total += square
-        weight += square * (HORIZON_M < offset_m < max_slope * distance_m - SLICE_M / 2)
-    urgency = (_TYPICAL_SQUARE_SUM / total) ** 0.25  # A column that is left unfinished is lost.
-    return float(need.weight * urgency * (weight / total) ** 3 / max(distance_m, _FULL_GAIN_M))
+        deficit = float(need.deficits[index + 1])
+        least = min(deficit, MIN_SWEEPS / 2) if offset_m <= HORIZON_M else 0.0
+        is_visible = offset_m < sight.max_slope * distance_m - SLICE_M / 2
+        before, after = before + deficit**2, after + max(deficit - gain * is_visible, least) ** 2
+    before, after = math.sqrt(before) / _TYPICAL_DEFICIT, math.sqrt(after) / _TYPICAL_DEFICIT
+    # A column that is left unfinished is lost, so the last part of its deficit is worth most.
+    return float(need.weight * (math.sqrt(before + 0.1) - math.sqrt(after + 0.1)))
 
 
 @compile_kernel
-def measure_gains(sight: Sight, needs: Records, position: Vector) -> tuple[Doubles, int]:
+def measure_gains(
+    sight: Sight, needs: Records, position: Vector, frame_count: float
+) -> tuple[Doubles, int]:
     """Return the gain of each azimuth from `position`, and the count of needs in range."""
     gains, count = np.zeros(AZIMUTH_COUNT), 0
     for index in range(len(needs)):
         need = needs[index]
         dx, dy = need.position[0] - position[0], need.position[1] - position[1]
         distance_m, height_m = math.sqrt(dx * dx + dy * dy), position[2] - need.position[2]
-        if not (_MIN_DISTANCE_M < distance_m < sight.max_distance_m and height_m > 0):
+        if not (_MIN_DISTANCE_M < distance_m < sight.max_distance_m and height_m > _MIN_HEIGHT_M):
             continue
         count += 1
-        gain = _measure_progress(need, distance_m, height_m, sight.max_slope)
+        gain = _measure_progress(sight, need, distance_m, height_m, frame_count)
         if gain > 0 and _is_visible(sight, position, dx, dy, _SIGHT_HEIGHT_M - height_m):
             gains[round(math.atan2(dy, dx) / math.tau * AZIMUTH_COUNT) % AZIMUTH_COUNT] += gain
     return gains, count
+
+
+@compile_kernel
+def _measure_rate(gains: Doubles) -> float:
+    """A frame covers a quarter of the azimuths, so gains in one direction come soonest."""
+    peak = 0.0
+    for first in range(AZIMUTH_COUNT):
+        total = 0.0
+        for index in range(first, first + AZIMUTH_COUNT // 4):
+            total += gains[index % AZIMUTH_COUNT]
+        peak = max(peak, total)
+    return (peak + float(gains.sum())) / 2
 
 
 @compile_kernel
@@ -122,9 +156,10 @@ def select_viewpoint(
         phase += densities[index] * _CANDIDATE_COUNT / total
         if phase >= 1:
             phase %= 1
-            gains, need_count = measure_gains(sight, needs, _get_node_position(sight, tree[index]))
+            position = _get_node_position(sight, tree[index])
+            gains, need_count = measure_gains(sight, needs, position, _DWELL_FRAME_COUNT)
             cost_m = _FIXED_COST_M + abs(tree[index].cost * sight.voxel_m - 1)
-            utility, count = gains.sum() / cost_m, count + need_count
+            utility, count = _measure_rate(gains) / cost_m, count + need_count
             if utility > best_utility:
                 best, best_utility = index, utility
     sampling_count = len(tree) * (len(needs) // stride) + _CANDIDATE_COUNT * len(needs)

@@ -176,10 +176,7 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     spaces[is_covered & (spaces == Space.BLOCKED)] = Space.UNKNOWN
     is_walkable = np.isin(spaces, WALKABLE_SPACES)
     elevation, headroom, obstacle = np.where(is_walkable, heights, 0).astype(np.float32)
-    # An unseen gap may be a hole, whose corner can reach into a pixel that has support.
-    is_gap = ndimage.binary_opening(spaces == Space.UNKNOWN, np.ones((2, 2), bool))
-    is_near_gap = ndimage.binary_dilation(is_gap, _NEIGHBORS, _RIM_PIXELS, mask=is_walkable)
-    verdicts[~is_walkable | is_near_gap] = Verdict.UNVERIFIED
+    verdicts[~is_walkable] = Verdict.UNVERIFIED
     return FloorPlan(
         floor, cell_m / PIXELS_PER_CELL, spaces, elevation, headroom, obstacle, verdicts
     )

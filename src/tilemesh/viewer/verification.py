@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
+from tilemesh.model.verification.columns import MARGIN_PIXELS
 from tilemesh.model.verification.layer import (
     LAYER_BIAS_CELLS,
     STOOPED_HEADROOM_M,
@@ -15,17 +16,19 @@ from tilemesh.model.verification.layer import (
 )
 
 CLAIM: Final = "Geometry verified to 20 mm; not searched for people"
+_SIDE: Final = 2 * MARGIN_PIXELS + 1
 _HEIGHT_TOLERANCE_M: Final = 0.2
 """Between a mapped floor and the surface that a verdict is about."""
 
 
 def limit_verdicts(verdicts: NDArray[np.uint8], margins: NDArray[np.uint8]) -> NDArray[np.uint8]:
-    """Unverify the pixels beside a drop, and those within their margin of an unverified one.
+    """Unverify the pixels near a drop, and those within their margin of an unverified one.
 
+    This is the one rule of plans and routes. A drop within `MARGIN_PIXELS` contradicts a verdict.
     `margins` has, in the shape of `verdicts`, how many pixels each verdict may be misplaced.
     """
     is_verified = mark_verified(verdicts)
-    is_doubtful = ndimage.maximum_filter(verdicts == Verdict.DROP, (3, 3, 1))
+    is_doubtful = ndimage.maximum_filter(verdicts == Verdict.DROP, (_SIDE, _SIDE, 3))
     for margin in np.unique(margins[is_verified & (margins > 0)]).tolist():
         size = 2 * margin + 1
         is_near = ndimage.maximum_filter(is_verified, (1, 1, 3))  # A slope changes its layer.

@@ -29,9 +29,15 @@ HIT_SWEEPS: Final = -MIN_SWEEPS // 2
 """A slice with fewer sweeps holds something. One between this and 0 is only in doubt."""
 MIN_BARRIER_SCORE: Final = 8
 MIN_DROP_SCORE: Final = 5
-PASS_WEIGHT: Final = 8
-"""One ray that passes through the floor outweighs this many that end on it."""
-ROUGHNESS_PER_CM2: Final = 10
+GAP_UNITS: Final = 16
+"""The unit of `gap_score`, the log-likelihood ratio of a grating against solid floor."""
+MAX_GAP_SCORE: Final = 4 * GAP_UNITS
+"""Above this, a pixel has a gap. One ray that sinks into solid floor stays below it."""
+MIN_SOLID_SCORE: Final = GAP_UNITS // 2
+"""Negated, the highest mean of any four adjacent pixels."""
+MARGIN_PIXELS: Final = 2
+"""Around a verified pixel, this many have support. A pixel can seem supported with a third of it
+over a hole, and a person's centre must stay 0.5 m from a drop of which nothing warns."""
 
 COLUMN_DTYPE: Final = np.dtype(
     [
@@ -41,11 +47,9 @@ COLUMN_DTYPE: Final = np.dtype(
         ("return_count", np.uint8),
         ("central_count", np.uint8),
         ("attempt_count", np.uint8),  # Frames that had it in range, hidden or not.
-        ("ray_count", np.uint8),  # Those that enter the surface.
-        ("pass_count", np.uint8),  # Those that end under it.
-        ("roughness", np.uint8),  # The variance of the heights of one frame's returns.
+        ("gap_score", np.int8),
+        ("edge_score", np.int8),  # The same for rays that sink, even if they only skim a slope.
         ("relief_score", np.int8),  # Each score rises with the frames that show its hazard.
-        ("pass_score", np.int8),
         ("drop_score", np.int8),
         ("barrier_score", np.int8),
         ("is_wall", np.bool_),  # It has had a solid surface just above the highest step.
@@ -57,10 +61,17 @@ _MIN_CENTRAL_COUNT: Final = 2
 _MAX_RETURNS_PER_CENTRAL: Final = 8
 """The rim and the far wall of a hole give returns near a pixel's border only."""
 _MAX_FLAT_RISE_M: Final = 0.07
-_MAX_SMOOTH_CM: Final = 2.0
-_MIN_RAYS_PER_PASS: Final = 80
-_MIN_ROUGH_RAYS_PER_PASS: Final = 330
-"""Few rays pass a grating of deep bars, whose sides make level floor look rough."""
+_NEIGHBOR_DTYPE: Final = np.dtype(
+    [
+        ("z", np.float32),
+        ("gap_score", np.int8),
+        ("is_floor", np.bool_),
+        ("is_whole", np.bool_),
+        ("is_hit", np.bool_),
+    ]
+)
+_WHOLE_SCORE: Final = -2 * GAP_UNITS
+_SIDE: Final = 2 * MARGIN_PIXELS + 1
 _FLAT, _UNEVEN, _LOW, _CONFINED, _BARRIER, _DROP = map(int, list(Verdict)[1:])
 
 
@@ -109,7 +120,7 @@ def is_supported(column: Record) -> bool:
         column.frame_count >= _MIN_FRAME_COUNT
         and central_count >= _MIN_CENTRAL_COUNT
         and central_count * _MAX_RETURNS_PER_CENTRAL >= column.return_count
-        and column.pass_score <= -PASS_WEIGHT
+        and column.gap_score <= MAX_GAP_SCORE
     )
 
 
@@ -122,11 +133,55 @@ def get_least_sweeps(column: Record, slice_count: int) -> int:
 
 
 @compile_inline_kernel
-def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
-    """A verified pixel needs support or a wall in all eight neighbours.
+def _read_neighbors(window: Window, x: int, y: int, z: float, neighbors: Records) -> bool:
+    """Fill `neighbors` ring by ring. Return whether each has support or a wall, or is behind one.
 
-    Noise moves returns by several centimetres, so a pixel can seem supported up to its centre.
+    The outer ring may also be an open drop, which the map shows, if no ray sinks in the inner one.
     """
+    for index in range(_SIDE**2 * (MARGIN_PIXELS + 1)):
+        ring, i, j = index // _SIDE**2, index // _SIDE % _SIDE, index % _SIDE
+        dx, dy = i - MARGIN_PIXELS, j - MARGIN_PIXELS
+        if max(abs(dx), abs(dy)) != ring:
+            continue
+        neighbor = neighbors[i, j]
+        neighbor.is_floor = neighbor.is_hit = False
+        parent = neighbors[i - np.sign(dx) * (abs(dx) == ring), j - np.sign(dy) * (abs(dy) == ring)]
+        diagonal = neighbors[i - np.sign(dx), j - np.sign(dy)]
+        if ring and not (parent.is_floor and diagonal.is_floor):
+            continue
+        page = find_page(window, x + dx, y + dy, float(parent.z) if ring else z, MAX_STEP_M)
+        if page < 0:
+            return False
+        other = window.columns[page, (x + dx) % TILE_PIXELS, (y + dy) % TILE_PIXELS]
+        neighbor.z, neighbor.gap_score = other.z, other.gap_score
+        neighbor.is_hit = get_least_sweeps(other, SLICE_COUNT - 1) < HIT_SWEEPS
+        is_wall = other.is_wall and get_least_sweeps(other, SLICE_COUNT) < 0
+        is_wall &= ring > 0 and other.gap_score <= MAX_GAP_SCORE
+        is_open = other.edge_score > MAX_GAP_SCORE and other.central_count <= _MIN_CENTRAL_COUNT
+        is_open &= ring == MARGIN_PIXELS and parent.is_whole and diagonal.is_whole
+        neighbor.is_floor = not (is_wall or is_open)
+        neighbor.is_whole = max(other.edge_score, other.gap_score) <= _WHOLE_SCORE
+        if neighbor.is_floor and not is_supported(other):
+            return False
+    return True
+
+
+@compile_inline_kernel
+def _is_solid(neighbors: Records) -> bool:
+    """Return whether each square of four `neighbors` has the evidence against a grating."""
+    for i, j in np.ndindex(_SIDE - 1, _SIDE - 1):
+        excess = count = 0
+        for k in range(4):
+            neighbor = neighbors[i + k // 2, j + k % 2]
+            excess += neighbor.is_floor * (neighbor.gap_score + MIN_SOLID_SCORE)
+            count += neighbor.is_floor
+        if excess > 0 and count > 2:
+            return False
+    return True
+
+
+@compile_inline_kernel
+def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Records) -> int:
     if column.drop_score >= MIN_DROP_SCORE and column.central_count <= _MIN_CENTRAL_COUNT:
         return _DROP
     if column.barrier_score >= MIN_BARRIER_SCORE:
@@ -136,26 +191,17 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
         return _CONFINED
     if sweeps < MIN_SWEEPS or HIT_SWEEPS <= top_sweeps < MIN_SWEEPS or not is_supported(column):
         return 0
-    is_stepped = is_x_hit = is_y_hit = False
-    ray_count = pass_count = 0
-    for i in range(x - 1, x + 2):
-        for j in range(y - 1, y + 2):
-            page = find_page(window, i, j, float(column.z), MAX_STEP_M)
-            if page < 0:
-                return 0
-            other = window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS]
-            is_hit = get_least_sweeps(other, SLICE_COUNT - 1) < HIT_SWEEPS
-            is_x_hit, is_y_hit = is_x_hit or (is_hit and j == y), is_y_hit or (is_hit and i == x)
-            is_wall = other.is_wall and get_least_sweeps(other, SLICE_COUNT) < 0
-            if not (is_wall and other.pass_score <= 0):
-                if not is_supported(other):
-                    return 0
-                is_stepped |= abs(other.z - column.z) > _MAX_FLAT_RISE_M
-                ray_count, pass_count = ray_count + other.ray_count, pass_count + other.pass_count
-    if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
+    if not (_read_neighbors(window, x, y, float(column.z), neighbors) and _is_solid(neighbors)):
         return 0
-    is_rough = column.roughness > ROUGHNESS_PER_CM2 * _MAX_SMOOTH_CM**2 and not is_stepped
-    if ray_count < pass_count * (_MIN_ROUGH_RAYS_PER_PASS if is_rough else _MIN_RAYS_PER_PASS):
+    is_stepped = is_x_hit = is_y_hit = False
+    for i, j in np.ndindex(3, 3):
+        other = neighbors[MARGIN_PIXELS - 1 + i, MARGIN_PIXELS - 1 + j]
+        is_x_hit, is_y_hit = (
+            is_x_hit or (other.is_hit and j == 1),
+            is_y_hit or (other.is_hit and i == 1),
+        )
+        is_stepped |= other.is_floor and abs(other.z - column.z) > _MAX_FLAT_RISE_M
+    if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
         return 0
     if top_sweeps < 0:
         return _LOW
@@ -166,9 +212,10 @@ def _judge_column(window: Window, column: Record, x: int, y: int) -> int:
 def judge_page(window: Window, page: int, tile_x: int, tile_y: int) -> Bytes:
     """Return the `Verdict` of each column."""
     values = np.zeros((TILE_PIXELS, TILE_PIXELS), np.uint8)
+    neighbors = np.zeros((_SIDE, _SIDE), _NEIGHBOR_DTYPE)
     for i, j in np.ndindex(values.shape):
         column = window.columns[page, i, j]
         if not np.isnan(column.z):
             x, y = tile_x * TILE_PIXELS + i, tile_y * TILE_PIXELS + j
-            values[i, j] = _judge_column(window, column, x, y)
+            values[i, j] = _judge_column(window, column, x, y, neighbors)
     return values

@@ -2,6 +2,10 @@
 
 Returns give support from above, and hits in a person's space. Rays that cross a slice of that space
 *sweep* it, by the probability that they would have hit a bar of 20 mm there.
+
+A grating of deep bars stops every ray. But a ray that enters a gap of width g at a distance d sinks
+by up to g / d of the camera's height, against a noise of 1%. Such a *pit* is found among the
+adjacent returns of one image, which share its pose error. Steps and slopes have none.
 """
 
 import math
@@ -13,13 +17,12 @@ from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int
 from tilemesh.model.verification.columns import (
     FIRST_SLICE_M,
+    GAP_UNITS,
     HORIZON_M,
     MAX_STEP_M,
     MIN_BARRIER_SCORE,
     MIN_DROP_SCORE,
     MIN_SWEEPS,
-    PASS_WEIGHT,
-    ROUGHNESS_PER_CM2,
     SLICE_COUNT,
     SLICE_M,
     SWEEPS_PER_HIT,
@@ -27,7 +30,6 @@ from tilemesh.model.verification.columns import (
     find_page,
     get_band,
     get_page,
-    is_supported,
 )
 from tilemesh.model.verification.layer import TILE_PIXELS
 from tilemesh.protocol.geometry import Vector
@@ -49,30 +51,38 @@ _CENTRAL_HALF_WIDTH: Final = 0.3
 _SWEEP_HALF_WIDTH: Final = 0.4
 """Both in pixels."""
 _MAX_FLAT_RANGE_M: Final = 0.09
-_STAIR_RUN_M: Final = 0.5
-_STAIR_DROPS_M: Final = (0.07, 0.55)
+_PIT_REACH_PIXELS: Final = 3
+_PIT_REACH_M: Final = 0.6
+_MIN_PIT_SHARE: Final = 0.045
+"""Of the camera's height. The depth noise gives one return of solid floor in 2,500 such a pit."""
+_PIT_RATE_M2: Final = 0.66
+_MAX_PIT_RATE: Final = 0.2
+"""The first over the squared distance is the share of pits on a grating with gaps of 0.15 m."""
+_PIT_SCORE: Final = 3 * GAP_UNITS
+_PASS_SCORE: Final = 3 * GAP_UNITS // 2
+"""Lower, since one reading in 500 is an outlier beyond the floor."""
+_GAP_SCORE_LIMITS: Final = (-3 * GAP_UNITS, 127)
+_FAR_RIM_PIXELS: Final = 6
 _PROBE_DEPTH_M: Final = 0.04
 _PASS_DEPTH_M: Final = 0.15
 _DROP_DEPTH_M: Final = 0.55
 """A ray that crosses a pixel at `_PROBE_DEPTH_M` counts if it ends this far under the surface."""
-_EDGE_DEPTHS_M: Final = (0.22, 0.7)
-"""A wall between these depths under a pixel's surface is the side of a drop within the pixel."""
 _MAX_HIT_PROBABILITY: Final = 0.5
 _MAX_SWEEPS: Final = 3 * MIN_SWEEPS // 2
 _WALL_SLICE_BIT: Final = 1 << int((MAX_STEP_M - FIRST_SLICE_M) / SLICE_M)
 _LONE_SWEEPS: Final = MIN_SWEEPS // 2
 _MAX_FRAME_WEIGHT: Final = 12
+_CLOSE_SHARE: Final = 0.7
 
 _TOTAL_DTYPE: Final = np.dtype(
     [
         ("sum", np.int16),  # Heights are in centimetres above the column's surface.
-        ("square_sum", np.int16),
         ("low", np.int8),
         ("high", np.int8),
         ("return_count", np.uint8),
         ("central_count", np.uint8),
         ("surface_count", np.uint8),
-        ("edge_count", np.uint8),
+        ("pit_count", np.uint8),
         ("thin_count", np.uint8),
         ("surface_slices", np.uint8),  # Bit sets.
         ("thin_slices", np.uint8),
@@ -145,6 +155,43 @@ def _faces_up(camera: Camera, depth: Floats, row: int, column: int) -> bool:
     return bool((after * last[2] - before * first[2]) ** 2 < dx * dx + dy * dy)
 
 
+@compile_inline_kernel
+def _find_rim(camera: Camera, depth: Floats, row: int, column: int, i: int, j: int) -> float:
+    """Return the highest return, relative to the camera, in the direction (i, j) of the image."""
+    height = -np.inf
+    for step in range(1, _PIT_REACH_PIXELS + 1):
+        v, u = row + step * i, column + step * j
+        value = depth[v, u] if 0 <= v < depth.shape[0] and 0 <= u < depth.shape[1] else 0.0
+        if value > 0 and abs(value - depth[row, column]) < _PIT_REACH_M:
+            height = max(height, value * _get_ray(camera, v, u)[2])
+    return height
+
+
+@compile_inline_kernel
+def _add_pit(
+    camera: Camera, depth: Floats, row: int, column: int, window: Window, totals: Records
+) -> None:
+    """If a return is lower than those on both of its sides, count it where its ray has sunk."""
+    ray, rim = _get_ray(camera, row, column), -np.inf
+    height = depth[row, column] * ray[2]
+    if height > -_MIN_CAMERA_HEIGHT_M:
+        return
+    for axis in range(2):
+        first = _find_rim(camera, depth, row, column, axis, 1 - axis)
+        if first > height * (1 - _MIN_PIT_SHARE):
+            rim = max(rim, min(first, _find_rim(camera, depth, row, column, -axis, axis - 1)))
+    if not -height * _MIN_PIT_SHARE < rim - height < 2 * _PASS_DEPTH_M:
+        return
+    (x, y, z), scale = camera.position, (rim + height) / 2 / ray[2]
+    i = math.floor((x + scale * ray[0]) / camera.pixel_m)
+    j = math.floor((y + scale * ray[1]) / camera.pixel_m)
+    # Floor between a wall and a step is lower than both too, but not lower than its column.
+    page = find_page(window, i, j, z + scale * ray[2] + _PASS_DEPTH_M - 0.02, _PASS_DEPTH_M)
+    if page >= 0:
+        total = totals[page, i % TILE_PIXELS, j % TILE_PIXELS]
+        total.pit_count = min(total.pit_count + 1, 255)
+
+
 @compile_kernel
 def classify_returns(
     camera: Camera, depth: Floats, kinds: Bytes, window: Window, is_needed: Bytes
@@ -181,8 +228,9 @@ def classify_returns(
 def _start_column(column: Record, z: float) -> None:
     column.z, column.is_wall = z, False
     column.frame_count = column.return_count = column.central_count = 0
-    column.ray_count = column.pass_count = column.roughness = 0
-    column.relief_score = column.pass_score = column.drop_score = column.barrier_score = 0
+    column.relief_score = column.gap_score = column.edge_score = column.drop_score = (
+        column.barrier_score
+    ) = 0
     for index in range(SLICE_COUNT):
         column.sweeps[index] = 0
 
@@ -214,14 +262,14 @@ def _create_columns(window: Window, x: int, y: int, z: float) -> None:
 def _add_return(
     window: Window, totals: Records, x: int, y: int, z: float, kind: int, is_central: bool
 ) -> None:
-    for band in range(get_band(z - _TOP_M - _SAME_SURFACE_M), get_band(z + _EDGE_DEPTHS_M[1]) + 1):
+    for band in range(
+        get_band(z - _TOP_M - _SAME_SURFACE_M), get_band(z + _GROUND_TOLERANCE_M) + 1
+    ):
         page = get_page(window, x, y, band)
         if page < 0:
             continue
         height = z - window.columns[page, x % TILE_PIXELS, y % TILE_PIXELS].z
         total = totals[page, x % TILE_PIXELS, y % TILE_PIXELS]
-        if kind == _SURFACE and -_EDGE_DEPTHS_M[1] < height < -_EDGE_DEPTHS_M[0]:
-            total.edge_count = min(total.edge_count + 1, 255)
         if not -_GROUND_TOLERANCE_M < height < _TOP_M:
             continue
         slice_bit = 1 << int(max(height - FIRST_SLICE_M, 0) / SLICE_M)
@@ -240,7 +288,6 @@ def _add_return(
             total.low, total.high = min(total.low, height_cm), max(total.high, height_cm)
             if kind == _GROUND and height < _GROUND_TOLERANCE_M and total.return_count < 100:
                 total.sum += height_cm
-                total.square_sum = min(total.square_sum + height_cm * height_cm, 2**15 - 1)
                 total.return_count += 1
                 total.central_count += is_central
 
@@ -259,6 +306,7 @@ def _total_returns(camera: Camera, depth: Floats, kinds: Bytes, window: Window) 
             continue
         x, y, z = _locate_return(camera, depth, row, column)
         if kind <= _LONE:
+            _add_pit(camera, depth, row, column, window, totals)
             is_central = max(abs(x % 1 - 0.5), abs(y % 1 - 0.5)) < _CENTRAL_HALF_WIDTH
             _add_return(window, totals, math.floor(x), math.floor(y), z, kind, is_central)
             continue
@@ -279,12 +327,6 @@ def _update_support(column: Record, total: Record) -> None:
     if total.return_count:
         column.frame_count = min(column.frame_count + 1, _MAX_FRAME_WEIGHT)
         column.z += total.sum / total.return_count / 100 / column.frame_count
-        count = as_int(total.return_count)
-        if count > 1:
-            variance = (total.square_sum - float(total.sum) * total.sum / count) / (count - 1)
-            change = min(max(ROUGHNESS_PER_CM2 * variance, 0.0), 255.0) - column.roughness
-            weight = (count - 1) / (count - 1 + 0.6 * column.return_count)
-            column.roughness = round(column.roughness + weight * change)
         if column.return_count > 150:
             column.return_count, column.central_count = (
                 column.return_count // 2,
@@ -298,28 +340,34 @@ def _update_support(column: Record, total: Record) -> None:
 
 
 @compile_inline_kernel
-def _descends(camera: Camera, window: Window, z: float, dx: float, dy: float) -> bool:
-    """Return whether stairs lead down from a pixel, away from the camera, so that rays skim."""
-    scale, (x, y, _) = 1 + _STAIR_RUN_M / math.sqrt(dx * dx + dy * dy), camera.position
-    i, j = (
-        math.floor((x + scale * dx) / camera.pixel_m),
-        math.floor((y + scale * dy) / camera.pixel_m),
-    )
-    low, high = _STAIR_DROPS_M
-    page = find_page(window, i, j, z - (high + low) / 2, (high - low) / 2)
-    return page >= 0 and is_supported(window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS])
+def _find_far_rim(camera: Camera, window: Window, z: float, dx: float, dy: float) -> float:
+    """Return the highest floor under which a ray passes that enters a pixel's surface at `z`.
+
+    Without any, the ground descends from there, and the ray may merely skim it.
+    """
+    (x, y, camera_z), distance_m, rim = camera.position, math.sqrt(dx * dx + dy * dy), -np.inf
+    for step in range(1, _FAR_RIM_PIXELS + 1):
+        scale = 1 + step * camera.pixel_m / distance_m
+        i = math.floor((x + scale * dx) / camera.pixel_m)
+        j = math.floor((y + scale * dy) / camera.pixel_m)
+        page = find_page(window, i, j, z, MAX_STEP_M)
+        if page >= 0:
+            other = window.columns[page, i % TILE_PIXELS, j % TILE_PIXELS]
+            if other.frame_count and other.z > camera_z + scale * (z - camera_z) + _PROBE_DEPTH_M:
+                rim = max(rim, float(other.z))
+    return rim
 
 
 @compile_inline_kernel
 def _probe_floor(
     camera: Camera, depth: Floats, window: Window, column: Record, dx: float, dy: float
-) -> None:
-    """Test whether the rays that enter the pixel's surface end on it, or far under it."""
+) -> tuple[int, int]:
+    """Count the rays that sink through the pixel's surface, and those that pass under floor."""
     dz = float(column.z) - camera.position[2]
     row, image_column, _ = _project_offset(camera, dx, dy, dz - _PROBE_DEPTH_M)
     if not (dz < 0 and 0 <= row <= depth.shape[0] and 0 <= image_column <= depth.shape[1]):
-        return
-    pass_count = drop_count = ray_count = 0
+        return 0, 0
+    sink_count = pass_count = drop_count = ray_count = 0
     for i in range(max(round(row) - 2, 0), min(round(row) + 3, depth.shape[0])):
         for j in range(
             max(round(image_column) - 2, 0), min(round(image_column) + 3, depth.shape[1])
@@ -329,19 +377,38 @@ def _probe_floor(
             offset_m = max(abs(scale * ray[0] - dx), abs(scale * ray[1] - dy))
             if depth[i, j] > 0 and offset_m < camera.pixel_m / 2 and height < _GROUND_TOLERANCE_M:
                 ray_count += 1
-                pass_count += height < -_PASS_DEPTH_M
-                drop_count += height < -_DROP_DEPTH_M
-    if pass_count and _descends(camera, window, float(column.z), dx, dy):
-        return
-    if column.ray_count > 200:
-        column.ray_count, column.pass_count = column.ray_count // 2, column.pass_count // 2
-    column.ray_count += ray_count
-    column.pass_count += pass_count
-    change = PASS_WEIGHT * pass_count - (ray_count - pass_count)
-    column.pass_score = max(min(column.pass_score + change, 8 * PASS_WEIGHT), -2 * PASS_WEIGHT)
+                if height < -_PASS_DEPTH_M:
+                    rim = _find_far_rim(camera, window, float(column.z), dx, dy)
+                    sink_count, height = sink_count + 1, height + max(column.z - rim, 0)
+                    pass_count += height < -_PASS_DEPTH_M
+                    drop_count += height < -_DROP_DEPTH_M
     if ray_count:
         is_drop = 2 * drop_count >= ray_count
         column.drop_score = _raise_score(as_int(column.drop_score), is_drop, 3, 2 * MIN_DROP_SCORE)
+    return sink_count, pass_count
+
+
+@compile_inline_kernel
+def compute_solid_score(distance_m: float) -> float:
+    """Return by how much one return from the floor lowers a `gap_score`."""
+    return GAP_UNITS * min(_PIT_RATE_M2 / distance_m**2, _MAX_PIT_RATE)
+
+
+@compile_inline_kernel
+def compute_sweeps(hit_probability: float) -> float:
+    return -SWEEPS_PER_HIT * math.log(1 - min(hit_probability, _MAX_HIT_PROBABILITY))
+
+
+@compile_inline_kernel
+def _update_gap_scores(
+    column: Record, total: Record, distance_m: float, sink_count: int, pass_count: int
+) -> None:
+    solid_score = round(compute_solid_score(distance_m) * total.return_count)
+    low, high = _GAP_SCORE_LIMITS
+    score = _PIT_SCORE * as_int(total.pit_count) + _PASS_SCORE * pass_count - solid_score
+    column.gap_score = min(max(column.gap_score + score, low), high)
+    score = _PASS_SCORE * sink_count - solid_score
+    column.edge_score = min(max(column.edge_score + score, low), high)
 
 
 @compile_inline_kernel
@@ -359,8 +426,7 @@ def _measure_sweep(camera: Camera, depth: Floats, dx: float, dy: float, dz: floa
         if max(upper, lower) <= limit:  # That side may be inside a wall that is seen edge-on.
             return 0
         open_count += (upper > limit) + (lower > limit)
-    hit_probability = min(scale * BAR_M, _MAX_HIT_PROBABILITY) * open_count / 4
-    return round(-SWEEPS_PER_HIT * math.log(1 - hit_probability))
+    return round(compute_sweeps(min(scale * BAR_M, _MAX_HIT_PROBABILITY) * open_count / 4))
 
 
 @compile_inline_kernel
@@ -413,17 +479,16 @@ def add_returns(
                 continue
             _update_support(column, total)
             is_near = distance_m < camera.max_distance_m - camera.pixel_m
-            if is_near:
-                _probe_floor(camera, depth, window, column, dx, dy)
-            if total.edge_count > 1 and camera.position[2] > column.z:
-                column.pass_score = max(column.pass_score, PASS_WEIGHT)
+            sunk = _probe_floor(camera, depth, window, column, dx, dy) if is_near else (0, 0)
+            _update_gap_scores(column, total, distance_m, sunk[0], sunk[1])
             offset = dx, dy, float(column.z) - camera.position[2]
             is_swept = _update_slices(
                 camera, depth, column, total, offset, is_near and camera.is_moved
             )
             row, image_column, _ = _project_offset(camera, dx, dy, offset[2] + 1)
             if is_near and 0 <= row < depth.shape[0] and 0 <= image_column < depth.shape[1]:
-                column.attempt_count = min(column.attempt_count + 1 + is_swept, 255)
+                attempt_count = 1 + 2 * (distance_m < _CLOSE_SHARE * camera.max_distance_m)
+                column.attempt_count = min(column.attempt_count + attempt_count, 255)
             if is_swept or total.thin_count:
                 score, limit = as_int(column.barrier_score), 4 * MIN_BARRIER_SCORE
                 column.barrier_score = (

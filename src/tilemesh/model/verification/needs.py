@@ -5,12 +5,13 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.kernels import compile_kernel
-from tilemesh.model.kernel import Integers, Records, as_int
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
+from tilemesh.model.kernel import Integers, Record, Records, as_int
 from tilemesh.model.verification.columns import (
     HIT_SWEEPS,
+    MAX_GAP_SCORE,
+    MIN_SOLID_SCORE,
     MIN_SWEEPS,
-    PASS_WEIGHT,
     SLICE_COUNT,
     get_least_sweeps,
     is_supported,
@@ -22,28 +23,35 @@ NEED_DTYPE: Final = np.dtype(
     [
         ("position", np.float32, 3),  # On the floor, in world coordinates.
         ("weight", np.float32),  # About the count of columns that a view can finish.
-        ("deficits", np.uint8, 1 + SLICE_COUNT),  # Of support, then of each slice, in sweeps.
+        ("deficits", np.uint8, 1 + SLICE_COUNT),  # Of `gap_score`, then of each slice.
     ]
 )
 NEED_OPERATIONS: Final = 30 * TILE_PIXELS**2
 """Per page."""
-MAX_ATTEMPT_COUNT: Final = 60
+MAX_ATTEMPT_COUNT: Final = 72
 """A column that has been in view this often may be hidden or beside a hole, and is given up."""
 TARGET_WEIGHT: Final = 8.0
 
 _SIDE: Final = 2
-_SUPPORT_DEFICIT: Final = MIN_SWEEPS // 2
+_SOLID_SCORE: Final = MIN_SOLID_SCORE + 4
 
 
 def create_targets(positions: NDArray[np.float64]) -> Records:
     """Return the needs of mapped floor that the scout has not seen, each for a square of 1 m."""
     targets = np.zeros(len(positions), NEED_DTYPE)
-    targets["position"], targets["weight"], targets["deficits"] = (
-        positions,
-        TARGET_WEIGHT,
-        MIN_SWEEPS,
-    )
+    targets["position"], targets["weight"] = positions, TARGET_WEIGHT
+    targets["deficits"] = _SOLID_SCORE, *[MIN_SWEEPS] * SLICE_COUNT
     return targets
+
+
+@compile_inline_kernel
+def _is_pending(column: Record) -> bool:
+    """Return whether more frames may verify `column`."""
+    is_hole = max(column.gap_score, column.edge_score * (column.frame_count == 0)) > MAX_GAP_SCORE
+    is_hit = get_least_sweeps(column, SLICE_COUNT - 1) < HIT_SWEEPS
+    return not (
+        np.isnan(column.z) or column.attempt_count >= MAX_ATTEMPT_COUNT or is_hole or is_hit
+    )
 
 
 @compile_kernel
@@ -52,23 +60,22 @@ def list_needs(columns: Records, keys: Integers, origin: Vector, pixel_m: float)
     side_count = TILE_PIXELS // _SIDE
     needs, count = np.zeros(len(keys) * side_count**2, NEED_DTYPE), 0
     for page, x, y in np.ndindex(len(keys), side_count, side_count):
-        need = needs[count]
+        need, gap_score, floor_count = needs[count], 0, 0
         for index in range(_SIDE**2):
             i, j = _SIDE * x + index // _SIDE, _SIDE * y + index % _SIDE
             column = columns[page, i, j]
-            if np.isnan(column.z) or column.attempt_count >= MAX_ATTEMPT_COUNT:
+            if _is_pending(column):
+                gap_score, floor_count = gap_score + column.gap_score, floor_count + 1
+        for index in range(_SIDE**2):
+            i, j = _SIDE * x + index // _SIDE, _SIDE * y + index % _SIDE
+            column = columns[page, i, j]
+            if not _is_pending(column):
                 continue
-            if (
-                column.pass_score > 2 * PASS_WEIGHT
-                or get_least_sweeps(column, SLICE_COUNT - 1) < HIT_SWEEPS
-            ):
-                continue
-            deficit = 0 if is_supported(column) else _SUPPORT_DEFICIT
+            deficit = gap_score // floor_count + _SOLID_SCORE
+            deficit = max(deficit, 0 if is_supported(column) else _SOLID_SCORE // 2)
             need.deficits[0] = max(need.deficits[0], deficit)
             for k in range(SLICE_COUNT):
-                missing = (
-                    MIN_SWEEPS - as_int(column.sweeps[k]) if column.sweeps[k] >= HIT_SWEEPS else 0
-                )
+                missing = (column.sweeps[k] >= HIT_SWEEPS) * (MIN_SWEEPS - as_int(column.sweeps[k]))
                 need.deficits[k + 1], deficit = (
                     max(need.deficits[k + 1], missing),
                     max(deficit, missing),

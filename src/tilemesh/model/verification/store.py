@@ -6,6 +6,7 @@ from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
 
 from tilemesh.model.field.observation_times import convert_to_tick
 from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records, ignore_operations
@@ -41,6 +42,7 @@ _BAND_REACH: Final = 3
 """Bands below the camera's that a window covers."""
 _MIN_MOVE_M: Final = 0.1
 _MAX_TURN_COSINE: Final = math.cos(math.radians(4))
+_SKIP_SIZE: Final = 3
 _LEVEL_TOLERANCE_M: Final = 0.08
 """Columns this near to their page's median height share its layer, which shortens their code."""
 _JUDGE_OPERATIONS: Final = 400 * TILE_PIXELS**2
@@ -63,6 +65,7 @@ class VerificationStore:
         self._last_pose = np.full(3, np.inf), np.zeros(3)
         self.sweep_distance_m = 0.0
         """Horizontal, for the latest frame's sensor."""
+        self.focal_length = 0.0
         self._skipped_pixels: dict[tuple[int, ...], Bytes] = {}
         """By the key of a page that may not be open, the packed mask of its verified pixels."""
 
@@ -83,7 +86,7 @@ class VerificationStore:
         fx, fy, cx, cy = map(float, frame.intrinsics)
         x, y, z = (frame.position - self._grid.origin).tolist()
         max_distance_m = min(MAX_DISTANCE_M, 0.8 * frame.range_m, _MAX_RAY_SPACING_M * min(fx, fy))
-        self.sweep_distance_m = max_distance_m - self.pixel_m
+        self.sweep_distance_m, self.focal_length = max_distance_m - self.pixel_m, min(fx, fy)
         if len(self.targets):
             self._age_targets(frame)
         camera = frame_evidence.Camera(
@@ -174,7 +177,10 @@ class VerificationStore:
         heights_m = (z * SHAPE[2] + np.arange(SHAPE[2]) + 0.5) * self._grid.cell_m
         bands = np.floor(heights_m / BAND_M + 0.5).astype(int)
         for band in set(bands[is_verified.any(axis=(0, 1))].tolist()):
-            is_skipped = is_verified[..., bands == band].any(axis=2)
+            # The rim of verified floor is the margin of the pixels beyond it.
+            is_skipped = ndimage.minimum_filter(
+                is_verified[..., bands == band].any(axis=2), _SKIP_SIZE
+            )
             self._skipped_pixels[x, y, band] = np.packbits(is_skipped)
             for page in np.flatnonzero((self.pages["key"] == (x, y, band)).all(axis=1)):
                 self.columns["attempt_count"][page, is_skipped] = needs.MAX_ATTEMPT_COUNT

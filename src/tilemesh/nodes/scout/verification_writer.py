@@ -74,12 +74,12 @@ def _count_contradictions(values: Bytes, held: Bytes) -> int:
 
 
 def _mark_gains(values: Bytes) -> Bytes:
-    """Pack the verdicts that are worth a write by themselves: verified floor, and barriers."""
-    return np.packbits([layer.mark_verified(values), values == Verdict.BARRIER])
+    """Pack the verdicts that are worth a write by themselves: verified floor, and hazards."""
+    return np.packbits([layer.mark_verified(values), values >= Verdict.BARRIER])
 
 
 def _count_gain(values: Bytes, held_gains: Bytes) -> int:
-    """One pixel of a barrier is worth a write."""
+    """One pixel of a barrier or a drop is worth a write."""
     counts = np.bitwise_count(_mark_gains(values) & ~held_gains).reshape(2, -1).sum(axis=1)
     return int(counts[0] + _MIN_GAIN_PIXELS * counts[1])
 
