@@ -102,7 +102,7 @@ def test_silent_scouts_are_announced_although_their_relays_answer(swarm, tablet)
     tablet.select_floor(1)
     tablet.tap_position((2, 2, 3))
     minutes, seconds = divmod(int(status["tile_observed_s"][20]), 60)
-    expect(panel).to_contain_text(f"As observed at {minutes}:{seconds:02}.")
+    expect(panel).to_contain_text(f"Mostly as observed at {minutes}:{seconds:02}.")
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=1").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
     assert b"Silent drones on this floor" in text.stdout

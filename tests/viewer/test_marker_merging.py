@@ -172,8 +172,11 @@ def test_later_of_two_markers_with_one_number_gets_another(stores):
 @pytest.mark.parametrize("is_cleared", [False, True])
 def test_later_of_two_concurrent_priority_regions_is_in_force(stores, is_cleared):
     later = None if is_cleared else PriorityRegion(1, (0, 0), (9, 9), list(range(9000, 0, -1)), 20)
-    stores[0].write_priority_region(PriorityRegion(0, (0, 0), (4, 4), [0], 10))
+    stores[0].write_priority_region(earlier := PriorityRegion(0, (0, 0), (4, 4), [0], 10))
     stores[1].write_priority_region(later, 20)
     merge_stores(*stores)
     merge_stores(*stores[::-1])
     assert [store.read_priority_region() for store in stores] == [later, later]
+    assert [store.list_overruled_regions() for store in stores] == [[earlier], [earlier]]
+    stores[0].write_priority_region(earlier)
+    assert (stores[0].read_priority_region(), stores[0].list_overruled_regions()) == (earlier, [])

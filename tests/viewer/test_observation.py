@@ -4,7 +4,13 @@ import numpy as np
 import pytest
 
 from testbed.localization.flights import FULL_SENSOR
+from testbed.model.late_reads import create_holed_deck
+from testbed.model.rooms import DIRTY
+from testbed.model.scenes import render_frames
 from testbed.viewer.freshness import format_dropout, list_trusted_tiles, mark_tiles, read_status
+from tilemesh.model.field.cell_sets import convert_to_mask
+from tilemesh.nodes import floor_times
+from tilemesh.nodes.floor_times import NO_FLOOR, StoreyTimes
 from tilemesh.nodes.tile_blocks import BLOCK_COUNT, NO_SURFACE, UNKNOWN_TIME, TileBlocks
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import ReadRequest
@@ -54,6 +60,36 @@ def test_floors_that_share_a_tile_have_a_time_each():
     keys = [int(blocks.locate_points(point, camera_z_m)[0]) for camera_z_m in (3.0, 5.5)]
     assert keys == [BLOCK_COUNT, BLOCK_COUNT + 16]
     assert [blocks.find_storey(tile, floor) for tile in (0, 1) for floor in (0, 1)] == [0, 0, 0, 1]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_square_of_floor_is_older_than_its_reported_time(seed):
+    random = np.random.default_rng(seed)
+    square_times = random.choice([0, *random.integers(2, 300, 1 + seed), NO_FLOOR], (2, 64))
+    storeys = [floor_times.split_square_times(200, row.astype(np.uint32)) for row in square_times]
+    assert floor_times.decode_times(floor_times.encode_times(storeys)) == storeys
+    for (observed_at, older_sets), row in zip(storeys, square_times, strict=True):
+        reported_times = np.full(64, observed_at)
+        for t, squares in older_sets:
+            reported_times[convert_to_mask(squares)[:64]] = t
+        assert (reported_times <= row.clip(UNKNOWN_TIME, 200)).all()
+
+
+def test_floor_of_an_earlier_visit_is_the_exception_to_the_latest():
+    square_times = np.array([30, 45, NO_FLOOR, *[260] * 5, *[280] * 56], np.uint32)
+    assert floor_times.split_square_times(270, square_times) == StoreyTimes(
+        270, ((30, 0b11), (260, 0b11111000))
+    )
+
+
+def test_rim_of_a_hole_and_outliers_do_not_refresh_the_floor_that_has_fallen():
+    deck, cells = create_holed_deck(0.15, 1, 1, 2), 0
+    positions = [(x, y, 1.3) for x in (-1, 2, 5) for y in (-1, 2, 5)]
+    for frame in render_frames(deck, positions, frame_count=8, pitches=(0,), **DIRTY):
+        cells |= floor_times.find_floor_cells(GRID, frame).get(0, 0)
+    expected = np.ones(TILE_CELLS[:2], bool)
+    expected[2:6, 2:6] = False
+    np.testing.assert_array_equal(convert_to_mask(cells).reshape(TILE_CELLS)[..., 0], expected)
 
 
 def test_scouts_on_the_floor_below_do_not_refresh_a_floor(start_swarm):

@@ -21,6 +21,43 @@ def test_version_after_a_recovery_is_shown_with_its_epoch(open_page, live_url):
     expect(tablet.page.locator("#tool-panel")).to_contain_text("Version4.26")
 
 
+def test_region_that_lost_to_a_concurrent_one_can_be_marked_again(open_page, live_url):
+    tablet = open_page(live_url)
+    status, panel = override_status(tablet), tablet.page.locator("#tool-panel")
+    region = {"floor": 1, "minimum": [1, 1], "maximum": [7, 3], "tiles": [20, 21], "t": 10}
+    status.update(overruled_regions=[region])
+    expect(tablet.page.locator("#notices")).to_contain_text("has replaced a priority area")
+    tablet.press_button("Priority")
+    expect(panel).to_contain_text("Not in force: Priority on floor 1")
+    tablet.page.route("**/api/priority-region*", lambda route: route.fulfill(json=region))
+    with tablet.page.expect_request("**/api/priority-region*") as request:
+        tablet.press_button("Mark it again")
+    assert request.value.post_data_json == {"floor": 1, "corners": [[1, 1], [7, 3]]}
+    tablet.page.unroute_all(behavior="wait")
+
+
+def test_floor_that_is_older_than_its_tile_is_named_and_located(open_page, live_url):
+    tablet = open_page(live_url)
+    status, panel = override_status(tablet), tablet.page.locator("#tool-panel")
+    squares = f"{1 << 63 | 1 << 10:x}"
+    status.update(
+        older_floor=[{"tile": 0, "floor": 0, "observed_s": 5, "area_m2": 0.5, "squares": squares}],
+        tile_observed_s=[30] * len(status["tile_observed_s"]),
+        priority_region={"floor": 0, "minimum": [1, 1], "maximum": [3, 3], "tiles": [0], "t": 10},
+        priority_visit_s=30,
+        priority_unseen_m2=0.5,
+    )
+    tablet.tap_position((2, 2))
+    expect(panel).to_contain_text("Older floor0.5 m², observed at 0:05")
+    tablet.press_button("Priority")
+    expect(panel).to_contain_text("since 0:10, except for up to 0.5 m² of floor")
+    script = """async (points) => (await import("./js/observation.js"))
+        .listRouteTimes({ tiles: [0], points }, 0.25)"""
+    times_s = [tablet.page.evaluate(script, [point]) for point in ([0.7, 1.2], [2, 2], [3.4, 3.4])]
+    assert times_s == [[30, 5], [30], [30, 5]]
+    tablet.page.unroute_all(behavior="wait")
+
+
 def test_full_disks_are_not_shown_as_a_radio_outage_or_a_successful_visit(open_page, live_url):
     tablet = open_page(live_url)
     status, notices = override_status(tablet), tablet.page.locator("#notices")

@@ -85,7 +85,7 @@ class ViewMetadata(msgspec.Struct, frozen=True, array_like=True):
     evidence_at: Unsigned
     """The mission time of the newest evidence on its observer's clock; 0 if unknown."""
     observed_at: tuple[Unsigned, ...]
-    """For each storey of the tile; see `tile_blocks.compute_observation_times`."""
+    """For each storey of the tile; see `floor_times.encode_times`."""
     radius_code: Annotated[int, msgspec.Meta(ge=0, le=255)]
     """See `PoseError`."""
 
@@ -173,6 +173,8 @@ class Sighting(msgspec.Struct, frozen=True, array_like=True):
     blocks: tuple[tuple[Unsigned, Unsigned], ...]
     """Bit sets of the blocks in which it has seen surface, each with the time since which it has;
     see `tile_blocks`."""
+    floor_cells: tuple[bytes, ...] = ()
+    """Timed sets of the cells in which it has seen floor; see `floor_times`."""
 
 
 class Sightings(Message, frozen=True, tag=107):

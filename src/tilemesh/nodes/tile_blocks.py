@@ -48,6 +48,15 @@ class TileBlocks:
         z = self._grid.get_tile_index(tile)[2]
         return int(self._is_shared[z] and floor > self._lowest_floors[z])
 
+    def get_floor(self, tile: int, storey: int) -> int:
+        return self._lowest_floors[self._grid.get_tile_index(tile)[2]] + storey
+
+    def list_storey_layers(self, tile: int) -> list[slice]:
+        """Return the layers of cells that hold the floor of each storey of `tile`."""
+        z = self._grid.get_tile_index(tile)[2]
+        layer = self._upper_layers[z] - 1  # A floor on a cell's face belongs to the cell below.
+        return [slice(layer), slice(layer, None)] if self._is_shared[z] else [slice(None)]
+
     def locate_points(self, points: NDArray[np.float64], camera_z_m: float) -> NDArray[np.int64]:
         """Return `BLOCK_COUNT * tile + block` for those of the (n, 3) `points` inside the grid.
 

@@ -20,7 +20,7 @@ from tilemesh.viewer.annotation_file import AnnotationFile, Content
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
 from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
-from tilemesh.viewer.priority_register import REGION_KEY, decode_region, encode_region
+from tilemesh.viewer.priority_register import REGION_KEY, decode_regions, encode_region
 from tilemesh.viewer.site_register import SITE_KEY, encode_georeference, list_georeferences
 
 MAX_MARKER_COUNT: Final = 1000
@@ -175,7 +175,11 @@ class AnnotationStore:
 
     def read_priority_record(self) -> dict[str, Any] | None:
         """Return the region's fields, and a `write_id` that differs if it was marked again."""
-        return decode_region(self._file.read_content().registers)
+        return decode_regions(self._file.read_content().registers)[0]
+
+    def list_overruled_regions(self) -> list[PriorityRegion]:
+        records = decode_regions(self._file.read_content().registers)[1:]
+        return [msgspec.convert(record, PriorityRegion) for record in records if record]
 
     def is_priority_region_saved(self) -> bool:
         content = self._file.read_content()

@@ -19,11 +19,15 @@ def encode_region(t: float, fields: dict[str, Any] | None) -> bytes:
     return zlib.compress(encode_value((t, fields)))
 
 
-def decode_region(registers: Registers) -> dict[str, Any] | None:
-    """Return the region's fields, and a `write_id` that differs if it was marked again."""
+def decode_regions(registers: Registers) -> list[dict[str, Any] | None]:
+    """Return the region in force, and then the concurrent ones that it overrules.
+
+    Each has its fields and a `write_id` that differs if it was marked again, or is None if cleared.
+    """
     siblings = registers.get_siblings(REGION_KEY)
     values = {i: msgspec.msgpack.decode(zlib.decompress(w.value)) for i, w in siblings.items()}
-    write_id = max(values, key=lambda write_id: (values[write_id][0], write_id), default=None)
-    if write_id is None or (fields := values[write_id][1]) is None:
-        return None
-    return {**fields, "tiles": np.cumsum(fields["tiles"], dtype=int).tolist(), "write_id": write_id}
+    writes = sorted(((t, i, fields) for i, (t, fields) in values.items()), reverse=True)
+    return [
+        fields and fields | {"tiles": np.cumsum(fields["tiles"], dtype=int).tolist(), "write_id": i}
+        for _, i, fields in writes
+    ] or [None]

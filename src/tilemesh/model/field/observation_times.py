@@ -83,12 +83,12 @@ GapRule = Callable[[SiteCodes, Integers, Gaps], NDArray[np.bool_]]
 """Flags the sites, given their ticks, that the gaps remove."""
 
 
-def get_cell_observation_times(state: TileState) -> Ticks:
+def get_cell_observation_times(state: TileState, row: int | None = None) -> Ticks:
     """Return the mission time of each cell's newest evidence, as [x, y, z]; 0 if it is unknown.
 
-    The time of a restored view's evidence is unknown.
+    The time of a restored view's evidence is unknown. `row` selects one kind of evidence.
     """
-    ticks = state.tick_table.max(axis=0)
+    ticks = state.tick_table.max(axis=0) if row is None else state.tick_table[row].copy()
     ticks[ticks <= state.restored_tick + 1] = convert_to_tick(0)
     return np.asarray(ticks - convert_to_tick(0)).reshape(TILE_CELLS)
 

@@ -13,6 +13,9 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.model.codec.cell_set_codec import encode_timed_cell_set
+from tilemesh.model.field.cell_sets import CellSet
+from tilemesh.nodes import floor_times
 from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.feed_messages import Sighting, Sightings
 from tilemesh.nodes.mesh_node import NodeContext
@@ -33,18 +36,21 @@ _MIN_FRAME_COUNT: Final = 2
 """With returns in a block. A single one may be an outlier."""
 _TIME_STEP_S: Final = 4
 """The blocks of one such step are reported with the time of the earliest."""
+_MAX_FLOOR_SET_COUNT: Final = 3
 _INTERVAL_S: Final = 20.0
 _REGION_INTERVAL_S: Final = 3.0
 _MAX_TILE_COUNT: Final = 48
-_TILE_BYTES: Final = 500
+_TILE_BYTES: Final = 950
 
 
 class _SeenTile:
-    __slots__ = ("frame_counts", "is_marked", "seen_at")
+    __slots__ = ("floor_sets", "frame_counts", "is_marked", "seen_at")
 
     def __init__(self) -> None:
         self.frame_counts = bytearray(BLOCK_COUNT)
         self.seen_at = array("I", [0] * BLOCK_COUNT)
+        self.floor_sets: list[tuple[CellSet, int]] = []
+        """The cells in which floor has been seen since each time. The latest is last."""
         self.is_marked = False
         """It was seen as a part of the operator's priority region."""
 
@@ -52,15 +58,30 @@ class _SeenTile:
         self.frame_counts[block] = min(self.frame_counts[block] + 1, _MIN_FRAME_COUNT)
         self.seen_at[block] = max(int(now), 0)
 
-    def pop_blocks(self) -> tuple[tuple[int, int], ...]:
-        """Return `Sighting.blocks`."""
+    def record_floor(self, now: float, cells: CellSet) -> None:
+        sets, seen_at = self.floor_sets, max(int(now), 0)
+        if sets and now < sets[-1][1] + _TIME_STEP_S:
+            cells, seen_at = cells | sets[-1][0], sets.pop()[1]
+        sets = [(other & ~cells, other_at) for other, other_at in sets] + [(cells, seen_at)]
+        self.floor_sets = [item for item in sets if item[0]]
+        if len(self.floor_sets) > _MAX_FLOOR_SET_COUNT:
+            (first, first_at), (second, second_at), *rest = self.floor_sets
+            is_recent = now < first_at + 2 * _INTERVAL_S
+            self.floor_sets = [
+                (first | second, first_at) if is_recent else (second, second_at),
+                *rest,
+            ]
+
+    def pop_sighting(self, tile: int, version: int) -> Sighting:
         steps: dict[int, tuple[int, int]] = {}
         for block, seen_at in enumerate(self.seen_at):
             if self.frame_counts[block] == _MIN_FRAME_COUNT:
                 self.frame_counts[block] = 0
                 mask, earliest_at = steps.get(seen_at // _TIME_STEP_S, (0, seen_at))
                 steps[seen_at // _TIME_STEP_S] = mask | 1 << block, min(earliest_at, seen_at)
-        return tuple(steps.values())
+        floor_cells = tuple(itertools.starmap(encode_timed_cell_set, self.floor_sets))
+        self.floor_sets = []
+        return Sighting(tile, version, tuple(steps.values()), floor_cells)
 
 
 class SightingReporter:
@@ -102,9 +123,11 @@ class SightingReporter:
         grid = self._context.plan.grid
         regions = [r for r, t in self._regions.items() if now - t < REGION_LIFETIME_S]
         keys = np.unique(self._locate_returns(frame)).tolist()
+        floor_cells = floor_times.find_floor_cells(grid, frame)
         for tile, tile_keys in itertools.groupby(keys, lambda key: key // BLOCK_COUNT):
             seen = self._tiles[tile] = self._tiles.pop(tile) if tile in self._tiles else _SeenTile()
             seen.is_marked = seen.is_marked or any(r.contains_tile(grid, tile) for r in regions)
+            seen.record_floor(now, floor_cells.get(tile, 0))
             for key in tile_keys:
                 seen.record_block(now, key % BLOCK_COUNT)
         for tile in list(self._tiles)[:-_MAX_TILE_COUNT]:
@@ -124,8 +147,7 @@ class SightingReporter:
                 continue
             shard = self._context.placement.tile_shards[tile]
             if self._is_saved(tile):
-                version = self._writer.versions[tile]
-                shard_items[shard].append(Sighting(tile, version, seen.pop_blocks()))
+                shard_items[shard].append(seen.pop_sighting(tile, self._writer.versions[tile]))
             elif seen.is_marked:
                 self._compare_tile(now, shard, tile)
         for shard, items in shard_items.items():
@@ -142,11 +164,11 @@ class SightingReporter:
 
     def _locate_returns(self, frame: SensorFrame) -> NDArray[np.int64]:
         step = max(1, round(math.sqrt(frame.depth.size / _RAY_COUNT)))
-        depth, (fx, fy, cx, cy) = frame.depth[::step, ::step], frame.intrinsics
-        self._context.platform.charge_operations(_OPERATIONS_PER_RAY * depth.size)
-        rows, columns = np.nonzero((depth > 0) & np.isfinite(depth))
-        rays = np.stack([(step * columns - cx) / fx, (step * rows - cy) / fy, np.ones(len(rows))])
-        points = (frame.rotation @ (rays * depth[rows, columns])).T + frame.position
+        depth = frame.depth[::step, ::step]
+        self._context.platform.charge_operations(
+            _OPERATIONS_PER_RAY * depth.size + floor_times.FRAME_OPERATIONS
+        )
+        points = floor_times.unproject_returns(frame, depth, step)
         return self._blocks.locate_points(points, float(frame.position[2]))
 
     def _is_saved(self, tile: int) -> bool:

@@ -18,7 +18,7 @@ from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, list_source_tiles
 from tilemesh.viewer.floor_warnings import find_gap_start
 from tilemesh.viewer.markers import Marker
-from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes
+from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes, OlderFloor
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
 from tilemesh.viewer.verification import CLAIM
 
@@ -143,7 +143,9 @@ class Status(ApiModel):
     tile_uncertainties_m: list[float]
     """The distance from its true position that 90% of the surface is within; 0 without a view."""
     tile_observed_s: list[float | None]
-    """Since when scouts have seen most of its surface: 0 if unknown, null without surface."""
+    """Since when scouts have seen 85% of its surface, and all of its floor but `older_floor`: 0 if
+    unknown, null without surface."""
+    older_floor: list[OlderFloor]
     floor_observed_s: list[float | None]
     """By floor, the time since which a tenth of its mapped tiles are unobserved."""
     cut_off_tiles: list[int]
@@ -174,6 +176,8 @@ class Status(ApiModel):
     changed_cell_count: int
     """The cells of announced changes, on which the list of decks depends."""
     priority_region: PriorityRegion | None
+    overruled_regions: list[PriorityRegion]
+    """Those that lost to a concurrent write. The next write of the region removes them."""
     is_priority_region_saved: bool
     """A quorum of drones has confirmed the region, or its removal."""
     priority_visit_s: float | None
@@ -182,6 +186,8 @@ class Status(ApiModel):
     """The region's tiles that have been seen since it was marked."""
     archive: ArchiveProgress | None
     """Null unless the drones' radio time is limited."""
+    priority_unseen_m2: float
+    """The floor of `priority_seen_tiles` that may not have been; see `older_floor`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -234,6 +240,7 @@ def get_status(
     marker_list = tablet_map.annotations.read_marker_list()
     region_times = times.list_floor_times(region.floor, region.tiles) if region else {}
     seen_times = {n: t for n, t in region_times.items() if region and t and t >= region.t}
+    older_floor = times.list_older_floor()
     return Status(
         mission_id=tablet_map.mission_id,
         t=snapshot.t,
@@ -253,6 +260,7 @@ def get_status(
         unverified_tiles=status.unverified_tiles if status else [],
         tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],
         tile_observed_s=list(map(times.get_tile_time, range(len(views)))),
+        older_floor=older_floor,
         floor_observed_s=list(map(times.compute_floor_time, tablet_map.floors)),
         cut_off_tiles=sorted(trust.cut_off_tiles),
         cut_off_floors=list(trust.cut_off_floors),
@@ -275,6 +283,7 @@ def get_status(
             sum(map(len, snapshot.status.changed_cells.values())) if snapshot.status else 0
         ),
         priority_region=region,
+        overruled_regions=tablet_map.annotations.list_overruled_regions(),
         is_priority_region_saved=tablet_map.annotations.is_priority_region_saved(),
         priority_visit_s=min(seen_times.values(), default=None)
         if seen_times == region_times
@@ -283,6 +292,11 @@ def get_status(
         archive=ArchiveProgress.model_validate(status.archive, from_attributes=True)
         if status and status.archive
         else None,
+        priority_unseen_m2=sum(
+            item.area_m2
+            for item in older_floor
+            if region and item.tile in seen_times and item.observed_s < region.t
+        ),
     )
 
 

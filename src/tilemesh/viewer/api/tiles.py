@@ -15,7 +15,7 @@ from tilemesh.protocol.geometry import TILE_CELLS
 from tilemesh.viewer.api.dependencies import ApiModel, GuardDependency, MapDependency
 from tilemesh.viewer.atlas import TexturedMesh, bake_atlas
 from tilemesh.viewer.floor_photo import render_tile_photo
-from tilemesh.viewer.observation import ObservationTimes
+from tilemesh.viewer.observation import ObservationTimes, OlderFloor
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.uncertainty import find_unconstrained_axis
 
@@ -39,7 +39,9 @@ class Tile(ApiModel):
     cut_off_since_s: float | None
     """Mission time of the last contact with it."""
     observed_s: float | None
-    """As in the status's `tile_observed_s`. The tile is as it was observed then."""
+    """As in the status's `tile_observed_s`."""
+    older_floor: list[OlderFloor]
+    """The floor for which `observed_s` does not hold."""
     received_s: float | None
     """Mission time at which the view arrived."""
     age_s: float | None
@@ -71,6 +73,7 @@ def get_tile(
     trust = tablet_map.get_trust(snapshot)
     view = snapshot.views.get(tile)
     geometry = tablet_map.get_geometry(view) if view else None
+    times = ObservationTimes(tablet_map.layout, snapshot)
     return Tile(
         tile=tile,
         version=version,
@@ -79,7 +82,8 @@ def get_tile(
         state=trust.states[tile].name.lower(),
         is_cut_off=tile in trust.cut_off_tiles,
         cut_off_since_s=trust.cut_off_tiles.get(tile),
-        observed_s=ObservationTimes(tablet_map.layout, snapshot).get_tile_time(tile),
+        observed_s=times.get_tile_time(tile),
+        older_floor=[item for item in times.list_older_floor() if item.tile == tile],
         received_s=view.t if view else None,
         age_s=snapshot.t - view.t if view else None,
         evidence_m2=geometry.evidence_m2 if geometry else 0,

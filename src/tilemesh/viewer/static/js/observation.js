@@ -1,10 +1,11 @@
 // How long ago a part of the map was observed, and how to name its version.
 
-import { formatClock, formatDuration } from "./format.js";
-import { TileState, listTileFloors } from "./grid.js";
+import { formatArea, formatClock, formatDuration } from "./format.js";
+import { TileState, getTileOrigin, listTileFloors } from "./grid.js";
 import { state } from "./store.js";
 
 const STATE_NAMES = Object.keys(TileState).map((name) => name.toLowerCase());
+const TILE_SQUARES = 8;
 
 /** Returns the name of the tile's state, or "outdated" if a newer version is known to exist. */
 export function getStateName(tile) {
@@ -17,6 +18,39 @@ export function getStateName(tile) {
 export function getUnobservedAge(timesS) {
   const ageS = state.status.t - Math.min(...timesS.filter((t) => t !== null));
   return ageS > state.layout.observation_timeout_s ? ageS : 0;
+}
+
+/** Yields {floor, corner, sideM, observedS} for the floor that is older than the time of its tile. */
+export function* listOlderSquares(tiles) {
+  const [included, sideM] = [new Set(tiles), state.layout.tile_size_m[0] / TILE_SQUARES];
+  for (const { tile, floor, squares, observed_s: observedS } of state.status.older_floor) {
+    if (!included.has(tile)) continue;
+    const [[x, y], bits] = [getTileOrigin(tile), [...BigInt(`0x${squares}`).toString(2)].reverse()];
+    for (const index of [...bits.keys()].filter((index) => bits[index] === "1")) {
+      const [i, j] = [Math.floor(index / TILE_SQUARES), index % TILE_SQUARES];
+      yield { floor, corner: [x + i * sideM, y + j * sideM], sideM, observedS };
+    }
+  }
+}
+
+/** Returns the observation times of the tiles of `route`, and of the older floor within `reachM`. */
+export function listRouteTimes({ tiles, points }, reachM) {
+  const isOnRoute = ({ corner, sideM }) =>
+    points.some((point) =>
+      corner.every((low, axis) => Math.abs(point[axis] - low - sideM / 2) < reachM + sideM / 2),
+    );
+  return [
+    ...tiles.map((tile) => state.status.tile_observed_s[tile]),
+    ...[...listOlderSquares(tiles)].filter(isOnRoute).map((square) => square.observedS),
+  ];
+}
+
+/** Returns "2 m², observed at 0:35" for the floor of `tile` that is older than its time, or null. */
+export function describeOlderFloor(tile) {
+  const items = state.status.older_floor.filter((item) => item.tile === tile);
+  const formatItem = ({ area_m2: areaM2, observed_s: t }) =>
+    `${formatArea(areaM2)}, observed at ${t ? formatClock(t) : "an unknown time"}`;
+  return items.map(formatItem).join("; ") || null;
 }
 
 /** A restart may have lost tiles of `floor`, so that its totals say nothing. */

@@ -133,6 +133,9 @@ function* listNotices() {
     const subject = formatCount(conflictCount, "marker");
     yield ["error", `Conflicting edits of ${subject}. Open Markers to resolve them.`];
   }
+  if (status.overruled_regions.length) {
+    yield ["error", "A concurrent change has replaced a priority area. Open Priority to see it."];
+  }
   const agesS = status.floor_observed_s.map((t) => getUnobservedAge([t]));
   const unobservedFloors = [...agesS.keys()].filter((floor) => agesS[floor]);
   const scouts = status.drones.filter((drone) => !drone.is_relay && drone.is_recent);

@@ -15,6 +15,7 @@ import { TileState, findColumn, getColumnCount, listColumnTiles } from "../grid.
 import { formatLabel, listAllVersions } from "../markers.js";
 import {
   describeListeningStart,
+  describeOlderFloor,
   formatObservation,
   formatVersion,
   getStateName,
@@ -50,7 +51,7 @@ function describeState(tile, stateName) {
     return ["warning", `This part of the building is cut off: no radio contact for ${age}.`];
   }
   const observedS = state.status.tile_observed_s[tile.tile];
-  const seen = observedS ? `As observed at ${formatClock(observedS)}. ` : "";
+  const seen = observedS ? `Mostly as observed at ${formatClock(observedS)}. ` : "";
   const since = state.status.restarted_s === null ? "yet" : `since ${describeListeningStart()}`;
   return {
     received: ["", `${seen}Later changes are not on the map.`],
@@ -92,6 +93,7 @@ function createTileCard(tile) {
   const observedS = state.status.tile_observed_s[tile.tile];
   const definitions = createDefinitionList({
     Observed: observedS === null ? null : formatObservation(observedS),
+    "Older floor": describeOlderFloor(tile.tile),
     Version: formatVersion(tile.version),
     Received: tile.version ? `${formatAge(tile.received_s)} ago` : null,
     Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,

@@ -10,7 +10,7 @@ import {
   createStack,
   updateChildren,
 } from "../dom.js";
-import { formatClock } from "../format.js";
+import { formatArea, formatClock } from "../format.js";
 import { describeListeningStart } from "../observation.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
@@ -35,9 +35,13 @@ async function writeRegion(region) {
 
 /** Returns the card's variant, and whether scouts have seen the region since it was marked. */
 function describeVisit(region) {
-  const { drones, priority_visit_s: visitS } = state.status;
+  const { drones, priority_visit_s: visitS, priority_unseen_m2: unseenM2 } = state.status;
   const markTime = formatClock(region.t);
-  if (visitS !== null) return ["", `Every mapped tile has been seen since ${markTime}.`];
+  if (visitS !== null) {
+    const seen = `Every mapped tile has been seen since ${markTime}`;
+    const exception = `except for up to ${formatArea(unseenM2)} of floor. Trust shows where.`;
+    return unseenM2 ? ["warning", `${seen}, ${exception}`] : ["", `${seen}.`];
+  }
   if (!state.status.is_roster_complete) {
     return ["warning", `The scouts are unknown since ${describeListeningStart()}.`];
   }
@@ -59,6 +63,20 @@ function describeVisit(region) {
   return ["warning", `Parts have not been seen since the mark at ${markTime}.${prospect}`];
 }
 
+/** Two tablets, or two boots of one, have changed the region without knowing of each other. */
+function createOverruledCard(region, markRegion) {
+  return createCard(
+    "warning",
+    `Not in force: ${formatTitle(region)}`,
+    createHint(`It was marked at ${formatClock(region.t)}. A concurrent change has replaced it.`),
+    !state.status.has_ended && createButton("Mark it again", () => markRegion(region)),
+  );
+}
+
+function formatTitle(region) {
+  return region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`;
+}
+
 function createRegionCard(region) {
   const [variant, visit] = describeVisit(region);
   const { priority_seen_tiles: seenTiles, tile_qualities: qualities } = state.status;
@@ -66,7 +84,7 @@ function createRegionCard(region) {
   const formatTiles = (tiles) => `${tiles.length} of ${region.tiles.length}`;
   return createCard(
     variant,
-    region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`,
+    formatTitle(region),
     createHint(visit),
     isPending && createHint("Pending: the drones have no copy of this request yet."),
     createDefinitionList({
@@ -100,8 +118,10 @@ export function createPriorityTool() {
   watchState(["status", "selection"], () => {
     const region = state.status?.priority_region;
     hint.textContent = describeNextStep();
-    updateChildren(summary, region && createRegionCard(region));
-    clearButton.hidden = !region;
+    const overruled = state.status?.overruled_regions ?? [];
+    const cards = overruled.map((other) => createOverruledCard(other, replaceRegion));
+    updateChildren(summary, region && createRegionCard(region), ...cards);
+    clearButton.hidden = !region && !overruled.length;
     buttons.hidden = Boolean(state.status?.has_ended);
   });
   const handlePick = (point) => {

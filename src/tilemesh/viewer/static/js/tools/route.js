@@ -20,7 +20,7 @@ import {
   formatLength,
 } from "../format.js";
 import { TileState, findFloor } from "../grid.js";
-import { getUnobservedAge } from "../observation.js";
+import { getUnobservedAge, listRouteTimes } from "../observation.js";
 import { formatNumber, listAllVersions } from "../markers.js";
 import { state, updateState, watchState } from "../store.js";
 import { getContentKey, refreshStatus, selectFloor } from "../sync.js";
@@ -187,7 +187,7 @@ function createRouteCard(route) {
     route.points.some((point) => Math.abs(point[2] - first[2]) > MIN_REPORTED_CLIMB_M);
   const gapM = measureDistance(first, start);
   const endGapM = measureDistance(route.points.at(-1), state.routeTarget.position);
-  const ageS = getUnobservedAge(route.tiles.map((tile) => state.status.tile_observed_s[tile]));
+  const ageS = getUnobservedAge(listRouteTimes(route, state.routeTarget.body.width_m / 2));
   return createCard(
     route.hazards.length ? "bad" : warnings.length || !route.is_verified ? "warning" : "good",
     `${route.is_verified ? "Verified route" : "Route"}: ${formatLength(route.length_m)}`,

@@ -8,7 +8,7 @@ import {
   listColumnTiles,
 } from "../grid.js";
 import { formatDuration } from "../format.js";
-import { formatVersion, getStateName } from "../observation.js";
+import { formatVersion, getStateName, listOlderSquares } from "../observation.js";
 import { findDeckSide, isDeckPlan, isUnverified, readPixel } from "../plan_data.js";
 import { state } from "../store.js";
 import { createFrameTask } from "../tasks.js";
@@ -54,10 +54,18 @@ function getTrustStyle(tiles) {
   const name = Object.keys(TRUST_STYLES).find((key) => names.includes(key));
   const [oldest] = tiles.filter((n) => timesS[n] !== null).sort((a, b) => timesS[a] - timesS[b]);
   if (oldest === undefined) return name ? TRUST_STYLES[name] : { color: AGE_BANDS[0].color };
-  const ageS = timesS[oldest] ? Math.max(0, t - timesS[oldest]) : Infinity;
-  const band = AGE_BANDS.find(({ maximumS }) => ageS <= maximumS);
+  const getAge = (observedS) => (observedS ? Math.max(0, t - observedS) : Infinity);
+  const getColor = (ageS) =>
+    name && name !== "unmapped"
+      ? TRUST_STYLES[name].color
+      : AGE_BANDS.find(({ maximumS }) => ageS <= maximumS).color;
+  const [ageS, markS] = [getAge(timesS[oldest]), state.status.priority_region?.t ?? 0];
   return {
-    color: (name && name !== "unmapped" ? TRUST_STYLES[name] : band).color,
+    color: getColor(ageS),
+    squares: [...listOlderSquares(tiles)]
+      .filter(({ floor, observedS }) => floor === state.floor && getAge(observedS) > ageS)
+      .map((square) => ({ ...square, color: getColor(getAge(square.observedS)) }))
+      .filter((square) => square.color !== getColor(ageS) || square.observedS < markS),
     text: ageS < Infinity ? formatDuration(ageS) : "?",
     detail: `v${formatVersion(versions[oldest])}`,
   };
@@ -227,6 +235,12 @@ export class PlanView {
     Object.assign(context, { fillStyle: style.color, strokeStyle: "#12161c66", lineWidth: 1 });
     context.fillRect(left, top, width, height);
     context.strokeRect(left, top, width, height);
+    for (const { corner, sideM, color } of style.squares ?? []) {
+      const box = this.#projectBox(corner, [sideM, sideM]);
+      context.fillStyle = color;
+      context.fillRect(...box);
+      context.strokeRect(...box);
+    }
     if (width < MIN_LABELLED_TILE_PX || !style.text) return;
     const [x, y] = [left + width / 2, top + height / 2];
     const hasDetail = style.detail && width >= MIN_DETAILED_TILE_PX;
