@@ -10,6 +10,23 @@ from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario, parse_scenario
 from tilemesh.world.world import build_world
 
+SORTIE_OVERRIDES = (
+    "building.entrances=2",
+    "swarm.navigation=explore",
+    "swarm.drones=7",
+    "swarm.hotspot_drones=0",
+    "swarm.radio_time_s=80",
+    "merge.send_redundant=false",
+)
+
+
+def list_sorties(start_times_s, entrances):
+    """Their sizes differ, and so do their shards and the ids of further tablets."""
+    return [
+        {"at_s": at_s, "entrance": entrance, "drones": 8 - index % 2, "replicas": 6 - index % 2}
+        for index, (at_s, entrance) in enumerate(zip(start_times_s, entrances, strict=True))
+    ]
+
 
 def load_incident(*overrides, **keys):
     """`keys` replace top-level keys, such as `faults`."""

@@ -5,6 +5,7 @@ import random
 import sqlite3
 import struct
 import zlib
+from collections import defaultdict
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -81,7 +82,8 @@ class FakeDisk:
             self.database.rollback()
             source.backup(self.database)
             self.database.execute("BEGIN")
-        self.redo_file, self.archive_file = FakeFile(redo_image), FakeFile()
+        self.redo_file = FakeFile(redo_image)
+        self.open_file = defaultdict(FakeFile).__getitem__
         self.syncs_until_power_loss = math.inf
         self.is_failing = False
         self.on_sync = lambda: None

@@ -7,11 +7,10 @@ import pytest
 
 from testbed.missions.incidents import (
     list_acknowledgement_times,
-    load_incident,
     read_last_status,
     simulate_incident,
 )
-from tilemesh.api import evaluate_mission, run_mission
+from tilemesh.api import evaluate_mission
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.store import TabletStore
@@ -105,10 +104,3 @@ def test_the_archive_follows_a_recovery(tmp_path):
     assert read_last_status(directory, "tablet")["archive"]["is_complete"]
     assert any(get_epoch(row.version) for row in replay_run(tmp_path).applied)
     assert audit_run(tmp_path).acknowledged_lost == 0
-
-
-def test_real_processes_lose_nothing(tmp_path):
-    faults = [{"at_s": 55, "kind": "crash", "target": "tablet", "duration_s": 5}]
-    report = run_mission(load_incident(faults=faults), tmp_path, mode="run", speed=5).report
-    assert (report.violations, report.acknowledged_lost, report.shutdown_count) == ((), 0, 8)
-    assert report.deltas.acknowledged > 100

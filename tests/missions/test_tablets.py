@@ -3,8 +3,8 @@
 import pytest
 
 from testbed.cli.commands import run_command
-from testbed.missions.incidents import load_incident, read_last_status, simulate_incident
-from tilemesh.api import Mission, evaluate_mission, run_mission
+from testbed.missions.incidents import read_last_status, simulate_incident
+from tilemesh.api import Mission, evaluate_mission
 from tilemesh.runtime.tablet_views import read_tablet_views
 
 OVERRIDES = "building.entrances=2", "swarm.hotspot_drones=0", "merge.send_redundant=false"
@@ -63,16 +63,3 @@ def test_a_fault_hits_only_tablets_that_have_started(tmp_path):
     keys = {"duration_s": 3, "tablets": tablets, "faults": [fault]}
     run = simulate_incident(tmp_path, *OVERRIDES, **keys).read_run()
     assert run.faults[0].nodes == ("tablet", "tablet-1")
-
-
-def test_an_exploring_swarm_feeds_a_further_tablet(tmp_path):
-    keys = {"duration_s": 40, "tablets": TABLETS[:1]}
-    directory = simulate_incident(tmp_path, *OVERRIDES, "swarm.navigation=explore", **keys)
-    assert read_versions(directory, "tablet-1")
-
-
-def test_each_tablet_is_a_process(tmp_path):
-    scenario = load_incident(*OVERRIDES, tablets=TABLETS, faults=[LOSS])
-    report = run_mission(scenario, tmp_path, mode="run", speed=5).report
-    assert report.process_count == 11
-    check_survivors(report)

@@ -58,7 +58,7 @@ def test_only_coded_deltas_views_tables_of_flags_and_point_offers_are_opaque():
         "CellDigest.versions",
     }
     marker_fields = {"Write.key", "Write.value", "RegisterReply.entries"}
-    payloads = {"Submit.payload", "CodedView.data"}
+    payloads = {"Chunk.data", "Submit.payload", "CodedView.data"}
     payloads |= {"RestoredDelta.payload", "RestoredDelta.base", "RestoredView.payload"}
     assert set(opaque) == {*payloads, *tables, *marker_fields, "PointOffer.points"}
     assert opaque["PointOffer.points"].max_length == 256 * 8

@@ -15,6 +15,10 @@ from tilemesh.replication.raft.messages import Entry
 MISSION_ID = "mission"
 
 
+def open_archive(file, mission_id):
+    return Archive(lambda name: file, mission_id, 0)
+
+
 def create_log(*terms):
     return [
         Entry(term, Submit(DeltaId(9, term, index), 0, 0, Quality.FULL, 1, 0, b"delta" * 20))
@@ -29,14 +33,14 @@ def create_segment(log, start, stop, commit_index=None, is_final=False):
 
 
 def write_archive(log, step=2):
-    archive = Archive(file := FakeFile(), MISSION_ID)
+    archive = open_archive(file := FakeFile(), MISSION_ID)
     for start in range(0, len(log), step):
         archive.add_segment(create_segment(log, start, start + step))
     return archive, file
 
 
 def read_entries(file, mission_id=MISSION_ID):
-    return Archive(file, mission_id).trees[0].list_logs()[0].entries
+    return open_archive(file, mission_id).trees[0].list_logs()[0].entries
 
 
 @pytest.mark.parametrize("seed", range(10))
@@ -61,13 +65,13 @@ def test_an_entry_after_the_final_one_reopens_the_log():
 
 
 def test_a_repeated_segment_is_not_stored_again_unless_it_commits_more():
-    log, archive = create_log(1, 1, 1), Archive(file := FakeFile(), MISSION_ID)
+    log, archive = create_log(1, 1, 1), open_archive(file := FakeFile(), MISSION_ID)
     archive.add_segment(create_segment(log, 0, 3, 1))
     size_bytes = len(file.data)
     archive.add_segment(create_segment(log, 1, 3, 1))
     assert len(file.data) == size_bytes
     archive.add_segment(create_segment(log, 3, 3, 3))
-    assert Archive(file, MISSION_ID).trees[0].list_logs() == [(log, 3, False)]
+    assert open_archive(file, MISSION_ID).trees[0].list_logs() == [(log, 3, False)]
 
 
 def test_a_torn_write_costs_only_its_own_segment():
@@ -76,7 +80,7 @@ def test_a_torn_write_costs_only_its_own_segment():
     for size_bytes in range(len(file.data) - 200, len(file.data), 17):
         torn = FakeFile(file.data[:size_bytes])
         assert read_entries(torn) == log[:4]
-        Archive(torn, MISSION_ID).add_segment(create_segment(log, 4, 6))
+        open_archive(torn, MISSION_ID).add_segment(create_segment(log, 4, 6))
         assert read_entries(torn) == log
 
 
@@ -84,7 +88,7 @@ def test_the_entries_behind_a_damaged_frame_return_once_it_is_fetched_again():
     log = create_log(1, 1, 1, 1, 1, 1)
     _, file = write_archive(log)
     file.data[len(file.data) // 2] ^= 1
-    archive = Archive(file, MISSION_ID)
+    archive = open_archive(file, MISSION_ID)
     assert archive.trees[0].end == LogPosition(1, 2)
     archive.add_segment(create_segment(log, 2, 3))
     archive.add_segment(create_segment(log, 3, 4))
@@ -121,7 +125,7 @@ def test_a_segment_whose_sync_fails_does_not_count(monkeypatch):
 def test_the_archive_of_another_mission_is_neither_read_nor_overwritten():
     log = create_log(1, 1)
     _, file = write_archive(log)
-    other = Archive(file, "other")
+    other = open_archive(file, "other")
     assert other.trees[0].end == LOG_START
     other.add_segment(create_segment(other_log := create_log(2), 0, 1))
     assert (read_entries(file), read_entries(file, "other")) == (log, other_log)

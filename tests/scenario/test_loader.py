@@ -177,6 +177,10 @@ def test_field_hardware_is_field_with_five_other_keys():
     assert load_scenario("field-hardware") == expected
 
 
+EXPLORING = "swarm.navigation=explore", "swarm.hotspot_drones=0"
+LIMITED = *EXPLORING, "swarm.radio_time_s=50"
+
+
 @pytest.mark.parametrize(
     ("overrides", "message"),
     [
@@ -185,6 +189,12 @@ def test_field_hardware_is_field_with_five_other_keys():
         (['faults=[{target="tablet", tablet=1}]'], "the tablets are 0 to 0"),
         (['faults=[{target="scouts", tablet=0}]'], 'applies only to target = "tablet"'),
         (["building.extra_entrances=[[1, 1, 1]]"], "does not apply"),
+        (["sorties=[{at_s=100, drones=9}]"], 'sorties need swarm.navigation = "explore"'),
+        ([*EXPLORING, "sorties=[{at_s=100, drones=9}]"], "sorties need swarm.radio_time_s"),
+        ([*LIMITED, "sorties=[{at_s=60, drones=9}]"], "cannot overlap, .* on until 65.75 s"),
+        ([*LIMITED, "sorties=[{at_s=100, drones=4, replicas=4}]"], "leaves no scout"),
+        ([*LIMITED, "sorties=[{at_s=100, drones=4000, replicas=3000}]"], "room for only 1"),
+        ([*LIMITED, "sorties=[{at_s=100, drones=9}]", "faults=[{at_s=90}]"], "must end before"),
     ],
 )
 def test_contradictory_incident_keys_are_named(overrides, message):

@@ -25,9 +25,15 @@ from tilemesh.evaluation.reports.report import (
     TabletScores,
     build_report,
 )
+from tilemesh.evaluation.reports.sorties import SortieScorer, select_first_samples
 from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
-from tilemesh.evaluation.scoring.scores import FinalScores
+from tilemesh.evaluation.scoring.scores import (
+    FinalScores,
+    find_detailed_time,
+    find_legible_time,
+    find_usable_time,
+)
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
 from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.evaluation.trajectories import write_trajectories
@@ -66,16 +72,26 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     """
     scenario, plan, run = directory.read_scenario(), directory.read_plan(), directory.read_run()
     tablet.truth.visibility.trace_until(run.end_s)
-    main_name, tablet_scores = select_tablet(directory), []
+    main_name, tablet_scores, truth = select_tablet(directory), [], tablet.truth
     for name, section in zip(plan.list_names(plan.tablet_ids), scenario.all_tablets, strict=True):
         if name != tablet.name:
             tablet = TabletScorer(tablet.truth, directory, name)
         final_scores = _finish_scoring(tablet, directory)
-        usable_s = final_scores.time_to_usable_s
+        samples = select_first_samples(truth.world, tablet.scorer.samples, section.start_s)
+        usable_s = find_usable_time(samples)
         delay_s = None if usable_s is None else usable_s - section.start_s
         tablet_scores.append(TabletScores(name, delay_s, final_scores.final_recall))
         if name == main_name:
-            scorer, scores = tablet.scorer, final_scores
+            scorer, scores, first_samples = tablet.scorer, final_scores, samples
+    if scenario.sorties:
+        first_end_s = min(run.end_s, truth.world.launch.idle_s)
+        scores = replace(
+            scores,
+            time_to_usable_s=find_usable_time(first_samples),
+            time_to_legible_s=find_legible_time(first_samples),
+            time_to_detailed_s=find_detailed_time(first_samples),
+            explored_s=truth.compute_explored_time(first_end_s, list_outages(plan, run)),
+        )
     history, nodes = read_history(directory), read_node_series(directory, plan)
     try:
         audit: AuditResult | IncompleteRunError = audit_history(directory, history)
@@ -86,9 +102,10 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     delta_times_s = list_stage_times(history, read_tablet_views(directory, name=main_name).views)
     timeline = Timeline(plan, run.end_s, nodes, delta_times_s)
     report = build_report(
-        scorer.truth, directory, plan, run, scores, scorer.samples, history, timeline, audit
+        scorer.truth, directory, plan, run, scores, first_samples, history, timeline, audit
     )
-    report = replace(report, tablets=tuple(tablet_scores))
+    sorties = SortieScorer(truth, directory, main_name, scorer.samples, list_outages(plan, run))
+    report = replace(report, tablets=tuple(tablet_scores), sorties=sorties.score_sorties(plan, run))
     if report.roofline:
         withholding_times_s = [t for node in nodes for t in node.withholding_times_s]
         bottleneck = find_bottleneck(

@@ -28,7 +28,11 @@ def write_trajectories(
 ) -> None:
     """A drone's rows end with the run, or when it is destroyed."""
     (directory.path / "trajectories").mkdir(exist_ok=True)
+    for item in plan.list_sorties():
+        _write_sortie(world.select_sortie(item.sortie.number), item, run, directory)
 
+
+def _write_sortie(world: World, plan: MissionPlan, run: RunRecord, directory: RunDirectory) -> None:
     def write_trajectory(node_id: int) -> None:
         name = plan.get_node_name(node_id)
         if write_reported_trajectory(directory, name):

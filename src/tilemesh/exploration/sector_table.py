@@ -112,7 +112,7 @@ class SectorTable:
         expiry_s[: plan.replica_count + 1] = 0
         self._expiry_offsets_s = expiry_s.clip(0, _WORD_RANGE - 1).astype(np.uint16)
         """From `_expiry_origin_s`, which advances so that 16 bits suffice; 0 means no claim."""
-        self._expiry_origin_s = 0
+        self._expiry_origin_s = int(plan.sortie.start_s)
         width, depth, layer_count = grid.shape
         sectors = np.pad(
             np.arange(grid.sector_count, dtype=np.uint16).reshape(layer_count, depth, width),

@@ -86,7 +86,7 @@ class Survey:
         self._is_perimeter = is_perimeter_scout(plan, node_id)
         self._own_zone = self._grid.find_sector(plan.entrance)
         self._start_s = self._idle_s = (
-            node_id * plan.navigation.launch_interval_s + _IDLE_INTERVAL_S
+            plan.sortie.start_s + node_id * plan.navigation.launch_interval_s + _IDLE_INTERVAL_S
         )
         self._transit_s = float(
             estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)[node_id])

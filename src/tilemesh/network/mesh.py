@@ -101,7 +101,9 @@ class Mesh:
         self._waiting_packets: list[Packet] = []
         """Without a route, until the next maintenance."""
         self._maintenance_at = now
-        self._is_launch_late = plan.get_launch_time_s(node_id) > _MAX_WAITING_LINK_S
+        self._is_launch_late = (
+            plan.get_launch_time_s(node_id) - plan.sortie.start_s > _MAX_WAITING_LINK_S
+        )
 
     def send(
         self,

@@ -8,7 +8,7 @@ evidence, but no promise of replication depends on it.
 import math
 import random
 import sqlite3
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from enum import IntEnum
 from typing import Any, Final, NamedTuple, Protocol
@@ -80,6 +80,9 @@ class File(Protocol):
     def sync(self) -> None: ...
 
 
+FileOpener = Callable[[str], File]
+
+
 class Disk(Protocol):
     """A node's SQLite database. Statements join one open transaction until `sync`."""
 
@@ -101,9 +104,8 @@ class Disk(Protocol):
     def redo_file(self) -> File:
         """A replica's redo log."""
 
-    @property
-    def archive_file(self) -> File:
-        """A tablet's archive of the shards' logs."""
+    def open_file(self, name: str) -> File:
+        """Return an archive or a checkpoint, which are beside the database."""
 
     def sync(self) -> None:
         """Commit and fsync. A crash discards all writes since the last `sync`.

@@ -13,12 +13,14 @@ import msgspec
 
 from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.site import Site
+from tilemesh.protocol.versions import EPOCH_COUNT
 
 PLANNED_LAUNCH_ID: Final = 0
 """Of the one launch that `run`, `simulate` and `node` fly with a plan."""
 TABLET_ID: Final = 0
 FRAME_OVERHEAD_BYTES: Final = 16
 """Air time that every frame costs in addition to its length."""
+_MIN_SORTIE_EPOCH_COUNT: Final = 32
 
 Role = Literal["tablet", "replica", "scout"]
 OdometryKind = Literal["exact", "drifting", "unknown"]
@@ -73,6 +75,17 @@ class Sortie(msgspec.Struct, frozen=True):
 
     number: int = 0
     """From 1 on, the site may have a map before this sortie's first write."""
+    start_s: float = 0.0
+    drone_offset: int = 0
+    """The drones of earlier sorties. Added to an id, it gives the number in a drone's name."""
+    first_epoch: int = 0
+    """It follows the epochs that earlier sorties may have used, whether or not they did."""
+    checkpoint_digest: int = 0
+
+
+def count_sortie_epochs(replica_count: int) -> int:
+    """Return how many epochs a sortie may use. A recovery takes up to `replica_count`."""
+    return max(_MIN_SORTIE_EPOCH_COUNT, 2 * replica_count + 1)
 
 
 class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -145,11 +158,11 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         """By tablet number. The ids of further tablets follow those of the drones."""
         if len(self.tablet_positions) < 2:
             return (TABLET_ID,)
-        return TABLET_ID, *self.node_ids[self.drone_count + 1 :]
+        return TABLET_ID, *self.node_ids[self.drone_ids.stop :]
 
     @property
     def node_ids(self) -> range:
-        return range(self.drone_count + max(1, len(self.tablet_positions)))
+        return range(len(self.drone_ids) + max(1, len(self.tablet_positions)))
 
     @property
     def drone_ids(self) -> range:
@@ -169,10 +182,10 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         return "replica" if node_id in self.replica_ids else "scout"
 
     def get_launch_time_s(self, node_id: int) -> float:
-        """Drones launch in the order of the roster, the replicas first. A tablet starts at 0."""
+        """Drones launch in the order of the roster, the replicas first. Tablets are on."""
         drone_ids = *self.replica_ids, *self.scout_ids
         index = 0 if node_id in self.tablet_ids else drone_ids.index(node_id)
-        return index * self.navigation.launch_interval_s
+        return self.sortie.start_s + index * self.navigation.launch_interval_s
 
     def get_radio_end_s(self, node_id: int) -> float:
         """Return when the drone's chip and radio stop; infinite without a limit."""
@@ -181,12 +194,23 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def radio_end_s(self) -> float:
         """When the first drone stops."""
-        return self.radio_time_s or math.inf
+        return self.sortie.start_s + (self.radio_time_s or math.inf)
+
+    @property
+    def epoch_limit(self) -> int:
+        """The first epoch that a later sortie may use, which needs a limited radio time."""
+        if self.radio_time_s is None:
+            return EPOCH_COUNT
+        return self.sortie.first_epoch + count_sortie_epochs(self.replica_count)
+
+    def list_sorties(self) -> Sequence["MissionPlan"]:
+        """Return the plan of each sortie that this one covers; see `site_plan`."""
+        return (self,)
 
     def get_node_name(self, node_id: int) -> str:
         if node_id in self.tablet_ids:
             return get_tablet_name(self.tablet_ids.index(node_id))
-        return f"{self.get_role(node_id)}-{node_id:03d}"
+        return f"{self.get_role(node_id)}-{self.sortie.drone_offset + node_id:03d}"
 
     def list_names(self, node_ids: Iterable[int]) -> list[str]:
         return list(map(self.get_node_name, node_ids))

@@ -12,6 +12,7 @@ from tilemesh.network.requests import RequestTimers
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message, Submit
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.raft.failure_detector import FailureDetector
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.placement import plan_shards
@@ -60,6 +61,7 @@ class ReplicaContext:
         """The shards that have deltas to restore; see `Restorer`."""
         self.peak_writer_count = 0
         self.longest_wait_s = 0.0
+        self.checkpoint = CheckpointCopy(node_id, plan, platform, mesh)
         self._disk = platform.disk
         self.get_position = platform.get_position
         self.charge_operations = platform.charge_operations

@@ -21,6 +21,7 @@ from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.archive.messages import ArchiveRequest
+from tilemesh.replication.checkpoint.records import CheckpointMessage
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import DivergedLogError
 from tilemesh.replication.raft.messages import (
@@ -133,6 +134,8 @@ class ReplicationService:
                 if source not in plan.scout_ids and message.shard in self._shards:
                     shard = self._touched_shards[message.shard] = self._shards[message.shard]
                     shard.handle_restore(now, source, message)
+            elif isinstance(message, CheckpointMessage):
+                self._context.checkpoint.handle_message(now, source, message)
             elif source in plan.tablet_ids:
                 self._handle_operator_message(now, source, message)
         except (*DATABASE_ERRORS, DivergedLogError, LogRepairedError) as error:
@@ -163,7 +166,9 @@ class ReplicationService:
         return self._deadline_s
 
     def get_memory_bytes(self) -> int:
-        return _FIXED_BYTES + self._tiles.nbytes + self._shard_bytes
+        return (
+            _FIXED_BYTES + self._tiles.nbytes + self._shard_bytes + self._context.checkpoint.nbytes
+        )
 
     @property
     def cache_bytes(self) -> int:
@@ -213,7 +218,11 @@ class ReplicationService:
     def _get_recovery_status(self) -> dict[str, Any]:
         """Return what tells whether the superseded logs of a recovery are restored."""
         shards, get_tiles = self._shards.items(), self._context.placement.get_tiles
-        recovered_ids = (n for n, shard in shards if shard.group.leader and shard.log.epoch)
+        recovered_ids = (
+            n
+            for n, shard in shards
+            if shard.group.leader and shard.log.epoch > self._context.plan.sortie.first_epoch
+        )
         return {
             "is_restoring": any(shard.is_restoring for _, shard in shards),
             "log_epochs": {
@@ -381,6 +390,7 @@ class ReplicationService:
 
     def _run_timers(self, now: float) -> None:
         self._holder.run_timer(now)
+        self._context.checkpoint.poll(now)
         self._poll_local_recoveries(now)
         shards = self._shards.values()
         for shard in shards:

@@ -22,6 +22,7 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.replication.archive.messages import ARCHIVE_MESSAGE_TYPES
+from tilemesh.replication.checkpoint.records import CHECKPOINT_MESSAGE_TYPES
 from tilemesh.replication.raft.messages import (
     Append,
     AppendReply,
@@ -166,6 +167,7 @@ MESSAGE_TYPES: Final = (
     RestoreReply,
     Withdrawal,
     *ARCHIVE_MESSAGE_TYPES,
+    *CHECKPOINT_MESSAGE_TYPES,
 )
 
 _ENCODER: Final = msgspec.msgpack.Encoder()

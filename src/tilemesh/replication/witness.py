@@ -42,6 +42,8 @@ VOTES: Final = RecordTable("votes", "shard", "slot", WitnessRecord)
 def initialize_witness(disk: Disk, node_id: int, plan: MissionPlan) -> None:
     """Create the tablet's records before launch. A missing one never means a new shard."""
     VOTES.create(disk.database)
+    for shard in VOTES.list_owners(disk.database):  # Those of an earlier sortie.
+        VOTES.delete_from(disk.database, shard)
     placement = plan_shards(plan)
     for shard in placement.list_shards(node_id):
         VOTES.write(disk.database, shard, 0, WitnessRecord(placement.create_configuration(shard)))
@@ -60,7 +62,10 @@ class _WitnessLog(Log[Submit]):
         record = None
         with suppress(CorruptRecordError):
             record = VOTES.read(context.database, shard, 0)
+        if record and record.configuration.term < context.placement.first_term:
+            record = None  # It is of an earlier sortie.
         self.record = record or WitnessRecord(context.placement.create_configuration(shard))
+        self.record.term = max(self.record.term, context.placement.first_term)
         self.incarnation = Incarnation(context.node_id, self.record.copy_id, context.nonce)
         self.record.nonce = context.nonce
         if record is None:

@@ -1,36 +1,57 @@
-"""Reads the tablets' archives of a run directory."""
+"""Reads the archives and checkpoints in a run directory. `plan` is that of one sortie."""
 
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.archive.store import Archive
-from tilemesh.runtime.disk import FlashFile, get_archive_path
+from tilemesh.replication.checkpoint.records import TileCheckpoint
+from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.runtime.disk import open_node_file
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 
-def list_archive_paths(directory: RunDirectory, plan: MissionPlan) -> dict[str, Path]:
-    """Return, by tablet name, the archives that exist."""
-    names = map(plan.get_node_name, plan.tablet_ids)
-    paths = {name: get_archive_path(directory.get_database_path(name)) for name in names}
-    return {name: path for name, path in paths.items() if path.exists()}
+def read_archives(directory: RunDirectory, plan: MissionPlan) -> dict[str, Archive]:
+    """Return, by tablet name, the archives that are not empty."""
+    names = plan.list_names(plan.tablet_ids)
+    archives = {name: _read_archive(directory.get_database_path(name), plan) for name in names}
+    return {name: archive for name, archive in archives.items() if archive.size_bytes}
+
+
+def read_checkpoint(directory: RunDirectory, plan: MissionPlan) -> dict[int, TileCheckpoint]:
+    """Return, by tile, the records that any remaining disk has."""
+    tiles, number = dict[int, TileCheckpoint](), plan.sortie.number
+    for name in plan.list_names((*plan.tablet_ids, *plan.replica_ids) if number else ()):
+        with _report_failure(path := directory.get_database_path(name)):
+            open_file = partial(open_node_file, path)
+            file = CheckpointFile(open_file, plan.mission_id, number, plan.grid.tile_count)
+            records = (file.read_tile(t) for t in range(plan.grid.tile_count) if t not in tiles)
+            tiles |= {record.origin.tile: record for record in records if record}
+    return tiles
 
 
 def collect_archives(sources: Iterable[RunDirectory], output: RunDirectory, name: str) -> None:
     """Add to a collected tablet's archive what it had on the other hosts that ran it."""
-    plan, path = output.read_plan(), get_archive_path(output.get_database_path(name))
+    plan, path = output.read_plan(), output.get_database_path(name)
     if path.parent.exists():
-        archive = read_archive(path, plan)
+        archive = _read_archive(path, plan)
         for source in sources:
-            other = read_archive(get_archive_path(source.get_database_path(name)), plan)
-            for segment in other.segments:
+            for segment in _read_archive(source.get_database_path(name), plan).segments:
                 archive.add_segment(segment)
 
 
-def read_archive(path: Path, plan: MissionPlan) -> Archive:
+def _read_archive(database_path: Path, plan: MissionPlan) -> Archive:
+    with _report_failure(database_path):
+        return Archive(partial(open_node_file, database_path), plan.mission_id, plan.sortie.number)
+
+
+@contextmanager
+def _report_failure(database_path: Path) -> Iterator[None]:
     try:
-        return Archive(FlashFile(path, use_fsync=False), plan.mission_id)
+        yield
     except sqlite3.Error as error:
-        raise ScenarioError(f"cannot read {path}: {error}") from error
+        raise ScenarioError(f"cannot read a file in {database_path.parent}: {error}") from error

@@ -1,6 +1,7 @@
 """A node's disk: one SQLite database in WAL mode, with one transaction open until `sync`.
 
-Beside it, a replica has a redo log, which shares the flash, and a tablet has its archive.
+Beside it, a replica has a redo log, which shares the flash, and a later sortie's checkpoint. A
+tablet has an archive and a checkpoint for each sortie.
 """
 
 import errno
@@ -49,7 +50,6 @@ class SqliteDisk:
         self._database: sqlite3.Connection | None = None
         self._quarantined_bytes = 0
         self.redo_file = FlashFile(get_redo_path(path), use_fsync, self._resize_redo_file)
-        self.archive_file = FlashFile(get_archive_path(path), use_fsync)
         self._shared_page_count: int | None = None
         """The limit of the database and the redo log together."""
         self._inodes: dict[str, int] = {}
@@ -63,6 +63,9 @@ class SqliteDisk:
         if self._database is None:
             self._database = self._open_database()
         return self._database
+
+    def open_file(self, name: str) -> "FlashFile":
+        return FlashFile(self._path.with_suffix(f".{name}"), self._use_fsync, self._resize_file)
 
     def pop_recovery_request(self) -> bytes:
         """`tilemesh recover` repeats a request that fails here, and then reports the failure."""
@@ -139,7 +142,8 @@ class SqliteDisk:
         execute = database.execute
         if self.flash_bytes is not None:
             # An eighth of the flash is left for the WAL, which is checkpointed at half of that.
-            page_count = (self.flash_bytes - self._quarantined_bytes) // PAGE_BYTES
+            used_bytes = self._quarantined_bytes + self._measure_files()
+            page_count = (self.flash_bytes - used_bytes) // PAGE_BYTES
             checkpoint_pages = max(1, min(_MAX_CHECKPOINT_PAGES, page_count // 16))
             self._shared_page_count = page_count - page_count // 8
             max_count = self._shared_page_count - _count_pages(self.redo_file.measure_size())
@@ -160,8 +164,21 @@ class SqliteDisk:
                 self._shared_page_count - _count_pages(new_bytes),
             )
             if added_count > 0 and execute("PRAGMA page_count").fetchone()[0] > max_count:
-                raise create_error(sqlite3.SQLITE_FULL, "the flash has no room for the redo log")
+                raise create_error(
+                    sqlite3.SQLITE_FULL, "the flash has no room for the redo log or a checkpoint"
+                )
             execute(f"PRAGMA max_page_count = {max(1, max_count)}").fetchall()
+
+    def _resize_file(self, old_bytes: int, new_bytes: int) -> None:
+        """Take the pages from the limit of the database and the redo log."""
+        if self._shared_page_count is not None:
+            added_count = _count_pages(new_bytes) - _count_pages(old_bytes)
+            redo_bytes = self.redo_file.measure_size()
+            self._resize_redo_file(redo_bytes, redo_bytes + added_count * PAGE_BYTES)
+            self._shared_page_count -= added_count
+
+    def _measure_files(self) -> int:
+        return sum(path.stat().st_size for path in list_node_files(self._path))
 
     def sync(self) -> None:
         self.database.commit()
@@ -204,7 +221,8 @@ class SqliteDisk:
 
     def measure_size(self) -> int:
         paths = (self._path, Path(f"{self._path}-wal"), get_redo_path(self._path))
-        return self._quarantined_bytes + sum(path.stat().st_size for path in paths if path.exists())
+        size_bytes = sum(path.stat().st_size for path in paths if path.exists())
+        return self._quarantined_bytes + size_bytes + self._measure_files()
 
 
 class FlashFile:
@@ -257,8 +275,15 @@ def get_redo_path(database_path: Path) -> Path:
     return Path(f"{database_path}.redo")
 
 
-def get_archive_path(database_path: Path) -> Path:
-    return database_path.with_suffix(".archive")
+def open_node_file(database_path: Path, name: str) -> FlashFile:
+    """Like `SqliteDisk.open_file`, for a node that is not running."""
+    return FlashFile(database_path.with_suffix(f".{name}"), use_fsync=False)
+
+
+def list_node_files(database_path: Path) -> list[Path]:
+    """Return the archives and checkpoints beside a database."""
+    patterns = (f"{database_path.stem}.{kind}*" for kind in ("archive", "checkpoint"))
+    return [path for pattern in patterns for path in database_path.parent.glob(pattern)]
 
 
 def _count_pages(size_bytes: int) -> int:

@@ -1,7 +1,7 @@
 """What all nodes of one run share, and the preparation of the run directory."""
 
 import sqlite3
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from contextlib import closing
 from pathlib import Path
 
@@ -37,16 +37,25 @@ class Mission:
         radio_model = load_radio_model(self.scenario.radio.model)(self.scenario, self.site)
         radio = self.scenario.radio
         self.links = Links(radio, self.site.parameters, self.positions.get_positions, radio_model)
-        self.air = Air(radio, self.links, self.scenario.duration_s + self.scenario.drain_s)
         self.host_interval_s = radio.host_interval_ms / 1000
+        self.start_s = plan.sortie.start_s
+        self.destroyed_names: set[str] = set()
+        """The nodes that earlier sorties' faults have destroyed."""
+        end_s = self.scenario.duration_s + self.scenario.drain_s
+        self.air = Air(
+            radio, self.links, min(end_s, world.launch.idle_s) - self.start_s, self.start_s
+        )
 
     def create_directory(self) -> None:
         """Create the run directory with every node's initialized disk."""
         self.directory.create(self.scenario, self.plan)
+        self.create_node_disks(self.node_ids)
+
+    def create_node_disks(self, node_ids: Sequence[int]) -> None:
         initialize_disk = self.options.disk_initializer or initialize_node_disk
-        for node_id in self.node_ids:
+        for node_id in node_ids:
             self.directory.get_node_directory(self.names[node_id]).mkdir()
-        for node_id in self.filter_disk_owners(self.node_ids):
+        for node_id in self.filter_disk_owners(node_ids):
             path = self.get_database_path(node_id)
             try:
                 with closing(SqliteDisk(path, flash_bytes=None, use_fsync=False)) as disk:

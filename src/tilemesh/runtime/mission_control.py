@@ -1,5 +1,6 @@
 """Follows a running mission through telemetry: faults, the end of the drain, and validity."""
 
+import math
 from collections.abc import Collection, Iterable
 from typing import Any, Final, Literal
 
@@ -34,6 +35,9 @@ class MissionControl:
         self._fault_times_s = [fault.at_s for _, fault in list_fault_events(mission.scenario)]
         self._violations: dict[str, str] = {}
         self._drained_since_s: float | None = None
+        self._idle_s = math.inf if planned_leader_loads else mission.world.launch.idle_s
+        """A planned mission's tablets run on after the drones."""
+        self._skipped_until_s: float | None = None
         self._delivery = DeliveryTracker(mission.directory, mission.plan)
 
     def add_telemetry(self, records: Iterable[Telemetry]) -> None:
@@ -48,12 +52,23 @@ class MissionControl:
         scenario = self._mission.scenario
         if now >= scenario.duration_s + scenario.drain_s:
             return "timeout"
+        if self._idle_s <= now < scenario.duration_s:
+            self._skipped_until_s = min(
+                self._mission.world.launch.next_start_s, scenario.duration_s
+            )
+            return "timeout"
         if now < scenario.duration_s or not self._is_drained(now):
             self._drained_since_s = None
             return None
         if self._drained_since_s is None:
             self._drained_since_s = now
         return "drained" if now >= self._drained_since_s + _MIN_DRAINED_S else None
+
+    def close(self) -> None:
+        """Call this once the nodes have ended."""
+        if self._skipped_until_s is not None:
+            self.injector.skip_idle_time(self._skipped_until_s)
+        self.injector.close()
 
     def create_record(
         self,
@@ -79,7 +94,7 @@ class MissionControl:
             invalid_reasons=tuple(reasons),
             violations=tuple(self._violations.values()),
             process_count=process_count,
-            end_s=round(end_s, 3),
+            end_s=round(self._skipped_until_s or end_s, 3),
             end_reason=end_reason,
             station_checksum_m=self._mission.world.compute_station_checksum(),
             building_digest=self._mission.world.building.compute_digest(),

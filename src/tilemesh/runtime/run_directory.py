@@ -7,6 +7,7 @@ incomplete last line, so they are safe during a run and after a crash.
 import sqlite3
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
+from itertools import count, takewhile
 from pathlib import Path
 from typing import Annotated, Any, Final, TypeVar
 
@@ -14,6 +15,7 @@ import msgspec
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.site_plan import join_plans
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.json_files import (
     read_format_version,
@@ -41,6 +43,7 @@ _RUN_ENTRIES: Final = (
     "telemetry",
     "flights",
     "trajectories",
+    "sorties",
 )
 
 _PLAN_FORMAT_VERSION: Final = 5
@@ -82,9 +85,14 @@ class RunDirectory:
         self.write_plan(plan)
 
     def write_plan(self, plan: MissionPlan) -> None:
-        (self.path / "plan.json").touch(mode=0o600)  # It holds the mission key.
+        path = self._get_plan_path(plan.sortie.number)
+        path.parent.mkdir(exist_ok=True)
+        path.touch(mode=0o600)  # It holds the mission key.
         document = {"format_version": _PLAN_FORMAT_VERSION, **msgspec.to_builtins(plan)}
-        write_json(self.path / "plan.json", document)
+        write_json(path, document)
+
+    def _get_plan_path(self, sortie: int) -> Path:
+        return self.path / (f"sorties/plan-{sortie}.json" if sortie else "plan.json")
 
     def get_node_directory(self, name: str) -> Path:
         return self.path / "nodes" / name
@@ -131,7 +139,7 @@ class RunDirectory:
         return read_json(self.path / "scenario.json", Scenario)
 
     def read_plan(self) -> MissionPlan:
-        """Refuses a directory that also holds files of another mission."""
+        """Covers all sorties so far. Refuses a directory that has files of another mission."""
         path = self.path / "plan.json"
         plan = read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION, _upgrade_plan)
         if foreign_path := next(self._find_foreign_files(plan), None):
@@ -140,7 +148,9 @@ class RunDirectory:
                 f"mission, such as {foreign_path.relative_to(self.path)}. Move the directory "
                 "elsewhere, and copy the planned one to this host again"
             )
-        return plan
+        paths = takewhile(Path.exists, map(self._get_plan_path, count(1)))
+        later_plans = [read_versioned_json(p, MissionPlan, _PLAN_FORMAT_VERSION) for p in paths]
+        return join_plans([plan, *later_plans])
 
     def stamp_plan(self, plan: MissionPlan) -> None:
         """Record that each node of `plan` stamps a directory before it writes to it."""

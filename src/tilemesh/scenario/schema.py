@@ -248,6 +248,15 @@ class TabletSection(Section, frozen=True):
     start_s: Seconds = 0
 
 
+class SortieSection(Section, frozen=True):
+    at_s: Seconds
+    drones: Annotated[int, Meta(ge=MIN_REPLICA_COUNT + 1, le=MAX_DRONE_COUNT)]
+    entrance: Annotated[int, Meta(ge=0)] = 0
+    replicas: Annotated[int, Meta(ge=MIN_REPLICA_COUNT, le=MAX_DRONE_COUNT)] | None = None
+    placement_error_m: Annotated[float, Meta(ge=0, le=100)] = 0
+    placement_error_deg: Annotated[float, Meta(ge=0, le=180)] = 0
+
+
 class Fault(Section, frozen=True):
     at_s: Seconds = 120
     kind: FaultKind = "crash"
@@ -286,6 +295,8 @@ class Scenario(Section, frozen=True):
     faults: tuple[Fault, ...] = ()
     tablets: Annotated[tuple[TabletSection, ...], Meta(max_length=MAX_TABLET_COUNT - 1)] = ()
     """Those after tablet 0."""
+    sorties: tuple[SortieSection, ...] = ()
+    """Those after the one that `swarm` describes."""
 
     @property
     def all_tablets(self) -> tuple[TabletSection, ...]:

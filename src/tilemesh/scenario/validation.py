@@ -1,9 +1,13 @@
 """Checks of a scenario that involve several keys or the file system."""
 
+from itertools import pairwise
 from pathlib import Path
 from typing import Final
 
+from tilemesh.protocol.mission import count_sortie_epochs
+from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.launches import list_launches
 from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSection
 
 _FILE_KEYS: Final = ("path", "scale", "up_axis", "floor_levels_m", "bounds")
@@ -37,8 +41,39 @@ def validate_scenario(scenario: Scenario) -> None:
         raise ScenarioError("sensor.dropout and sensor.outliers must add up to at most 1")
     for index, tablet in enumerate(scenario.tablets):
         _validate_start(f"tablets[{index}]", tablet.entrance, "start_s", tablet.start_s, scenario)
+    if scenario.sorties:
+        _validate_sorties(scenario)
     for index, fault in enumerate(scenario.faults):
         _validate_fault(fault, f"faults[{index}]", scenario)
+
+
+def _validate_sorties(scenario: Scenario) -> None:
+    swarm, launches = scenario.swarm, list_launches(scenario)
+    if not swarm.is_exploring or swarm.hotspot_drones:
+        raise ScenarioError('sorties need swarm.navigation = "explore", without hotspot_drones')
+    if swarm.radio_time_s is None:
+        raise ScenarioError("sorties need swarm.radio_time_s, since they cannot overlap")
+    for index, (previous, launch) in enumerate(pairwise(launches)):
+        key, section = f"sorties[{index}]", launch.section
+        _validate_start(key, section.entrance, "at_s", section.at_s, scenario)
+        if section.at_s < previous.idle_s:
+            raise ScenarioError(
+                f"{key}.at_s = {section.at_s:g}: sorties cannot overlap, and the one before is on "
+                f"until {previous.idle_s:g} s; launch later, or reduce swarm.radio_time_s"
+            )
+        if (replica_count := launch.swarm.requested_replica_count) >= section.drones:
+            raise ScenarioError(f"{key}.replicas leaves no scout among drones = {section.drones}")
+        if launch.sortie.first_epoch + count_sortie_epochs(replica_count) > EPOCH_COUNT:
+            raise ScenarioError(
+                f"{key}: the versions have room for only {index + 1} sorties of this size"
+            )
+        for fault_index, fault in enumerate(scenario.faults):
+            duration_s = 0 if fault.kind in ("destroy", "collapse") else fault.duration_s
+            if fault.at_s < section.at_s <= fault.at_s + fault.spread_s + duration_s:
+                raise ScenarioError(
+                    f"faults[{fault_index}] must end before {key}.at_s = {section.at_s:g}, or "
+                    "begin with it"
+                )
 
 
 def _validate_start(key: str, entrance: int, time_key: str, t: float, scenario: Scenario) -> None:

@@ -55,7 +55,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
         )
         warnings.append(f"{cause} for {duration_s:.0f} s. The map may be out of date.")
     tiles = list_layer_tiles(tablet_map.grid, floor.layers)
-    shards = {tablet_map.layout.tile_shards[tile] for tile in tiles}
+    shards = {tablet_map.select_layout(snapshot).tile_shards[tile] for tile in tiles}
     stalls = snapshot.status.stalls if snapshot.status else []
     stall_count = len(shards) if trust.has_failing_disks else sum(s.shard in shards for s in stalls)
     if stall_count:

@@ -11,6 +11,7 @@ import numpy as np
 
 from tilemesh.graphics.pictures import Camera, join_surfaces
 from tilemesh.graphics.pinhole import Pixels
+from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
@@ -118,8 +119,12 @@ class TabletMap:
     def get_trust(self, snapshot: Snapshot) -> FreshnessReport:
         cached = self._trust
         if cached is None or cached[0] != snapshot:
-            cached = self._trust = snapshot, assess_tiles(self.layout, snapshot)
+            cached = self._trust = snapshot, assess_tiles(self.select_layout(snapshot), snapshot)
         return cached[1]
+
+    def select_layout(self, snapshot: Snapshot) -> MapLayout:
+        """Return the layout with the shards and drones that `snapshot.status` refers to."""
+        return self.layout.select_sortie(snapshot.status.t if snapshot.status else snapshot.t)
 
     def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
         tiles = list_source_tiles(self.grid, floor)

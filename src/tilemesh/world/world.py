@@ -17,7 +17,9 @@ from numpy.typing import ArrayLike
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.site_plan import join_plans
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.launches import list_launches
 from tilemesh.scenario.schema import MAX_TILE_COUNT, Scenario
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
@@ -35,6 +37,7 @@ from tilemesh.world.triangle_tree import TriangleTree
 
 _NOISE_STREAM: Final = 1
 _DRIFT_STREAM: Final = 2
+_PLACEMENT_STREAM: Final = 45
 _DEPTH_ONLY_GREY: Final = 128
 _GOLDEN_RATIO: Final = (1 + math.sqrt(5)) / 2
 
@@ -56,6 +59,10 @@ class World:
             flight_plan if flight_time_s is None else LimitedFlightPlan(flight_plan, flight_time_s)
         )
         self.recording = recording
+        self.entrances = flight_plan.stations[0].position, *building.extra_entrances
+        self.launches = list_launches(scenario)
+        self.launch = self.launches[0]
+        """That of the drones in `flight_plan`; see `select_sortie`."""
         collapses = dict(generate_collapses(scenario, flight_plan))
         self.collapse_times_s = tuple(collapses)
         if building.generated and building.texture:
@@ -79,8 +86,11 @@ class World:
         return self.recording.held_out_frames if self.recording else ()
 
     @property
-    def entrances(self) -> tuple[Vector, ...]:
-        return self.flight_plan.stations[0].position, *self.building.extra_entrances
+    def has_pose_errors(self) -> bool:
+        """Whether the odometry has an error beyond the noise of single frames."""
+        section = self.launch.section
+        has_placement_error = bool(section.placement_error_m or section.placement_error_deg)
+        return has_placement_error or self.scenario.sensor.has_drift
 
     @property
     def tablet_positions(self) -> tuple[Vector, ...]:
@@ -112,6 +122,28 @@ class World:
         world._buildings, world._sources = [world.building], [self._sources[index]]
         return world
 
+    def select_sortie(self, number: int) -> "World":
+        """Return the first sortie's world with the drones of another, whose ids start at 1."""
+        if not number:
+            return self
+        world, launch = copy.copy(self), self.launches[number]
+        world.launch, swarm = launch, launch.swarm
+        world.scenario = msgspec.structs.replace(self.scenario, swarm=swarm)
+        entrance, flights = self.entrances[launch.section.entrance], {}
+        for node_id in range(1, swarm.drones + 1):
+            launch_s = launch.sortie.start_s + (node_id - 1) * swarm.launch_interval_s
+            flights[node_id] = Flight(
+                np.array([[launch_s, *entrance]]),
+                role="replica" if node_id <= swarm.requested_replica_count else "scout",
+                floor=0,
+                arrival_s=launch_s,
+                sweep_end_s=launch_s,
+            )
+        world.flight_plan = FlightPlan(
+            self.flight_plan.stations[:1], flights, self.flight_plan.flyable_points
+        )
+        return world
+
     def create_mission_plan(self, key: bytes) -> MissionPlan:
         scenario = self.scenario
         replica_count = len(self.flight_plan.stations) - 1
@@ -127,7 +159,7 @@ class World:
             key=key,
             grid=self.grid,
             floor_levels_m=self.building.floor_levels_m,
-            entrance=self.flight_plan.stations[0].position,
+            entrance=self.entrances[self.launch.section.entrance],
             replica_count=replica_count,
             drone_count=len(self.flight_plan.flights),
             radio=scenario.radio.create_spec(),
@@ -146,8 +178,14 @@ class World:
             site=scenario.site,
             duration_s=scenario.duration_s,
             radio_time_s=scenario.swarm.radio_time_s,
-            tablet_positions=self.tablet_positions if scenario.tablets else (),
+            tablet_positions=self.tablet_positions if scenario.tablets or scenario.sorties else (),
+            sortie=self.launch.sortie,
         )
+
+    def create_site_plan(self) -> MissionPlan:
+        """Return the roster of all sorties, without a key."""
+        worlds = map(self.select_sortie, range(len(self.launches)))
+        return join_plans([world.create_mission_plan(b"") for world in worlds])
 
     def compute_station_checksum(self) -> float:
         return sum(sum(station.position) for station in self.flight_plan.stations)
@@ -221,11 +259,21 @@ class World:
         return position_error_m, -float(rotation_error_rad[1])  # The camera's y axis points down.
 
     def _create_noise_generator(self, node_id: int, frame_index: int) -> np.random.Generator:
-        return np.random.default_rng([self.scenario.seed, _NOISE_STREAM, node_id, frame_index])
+        number = self.launch.sortie.drone_offset + node_id
+        return np.random.default_rng([self.scenario.seed, _NOISE_STREAM, number, frame_index])
 
     def create_odometry(self, node_id: int) -> Odometry:
-        random = np.random.default_rng([self.scenario.seed, _DRIFT_STREAM, node_id])
-        return Odometry(self.scenario.sensor, random)
+        seed, (sortie, section, *_) = self.scenario.seed, self.launch
+        random = np.random.default_rng([seed, _DRIFT_STREAM, sortie.drone_offset + node_id])
+        odometry = Odometry(self.scenario.sensor, random)
+        if sortie.number:
+            odometry.add_placement_error(
+                self.entrances[section.entrance],
+                section.placement_error_m,
+                math.radians(section.placement_error_deg),
+                np.random.default_rng([seed, _PLACEMENT_STREAM, sortie.number]),
+            )
+        return odometry
 
     def get_frame_time(self, node_id: int, frame_index: int) -> float:
         """Stagger the scouts within one frame period, which evens out the host's load."""

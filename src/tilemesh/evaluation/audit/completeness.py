@@ -22,6 +22,7 @@ from tilemesh.runtime.line_files import read_damaged_tail
 from tilemesh.runtime.records import CRASH_KINDS, SHUTDOWN_TARGET, FaultRecord, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.launches import list_launches
 
 _DISK_LOSS_KINDS: Final = {"destroy", "wipe", "rollback"}
 
@@ -135,9 +136,11 @@ def _read_records(directory: RunDirectory) -> list[RunRecord]:
 
 
 def _list_started_nodes(directory: RunDirectory, plan: MissionPlan) -> list[str]:
-    """A run may be stopped before a tablet's start."""
+    """A run may end before a tablet's start."""
     end_s = max((record.end_s for record in _read_records(directory)), default=math.inf)
-    tablets = zip(plan.tablet_ids, directory.read_scenario().all_tablets, strict=True)
+    scenario = directory.read_scenario()
+    end_s = min(end_s, list_launches(scenario)[len(plan.list_sorties()) - 1].idle_s)
+    tablets = zip(plan.tablet_ids, scenario.all_tablets, strict=True)
     tablet_ids = [node_id for node_id, tablet in tablets if tablet.start_s < end_s or not node_id]
     return plan.list_names(sorted((*tablet_ids, *plan.drone_ids)))
 

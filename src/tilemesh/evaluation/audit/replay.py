@@ -14,7 +14,7 @@ from typing import Final
 import msgspec
 
 from tilemesh.evaluation.audit.completeness import check_disks
-from tilemesh.evaluation.audit.replica_logs import TileLog, read_replica_logs
+from tilemesh.evaluation.audit.replica_logs import CheckpointState, TileLog, read_replica_logs
 from tilemesh.evaluation.history import AckEvent, HistoryEvent, ReadEvent, read_history
 from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.model.errors import MalformedDataError
@@ -25,7 +25,7 @@ from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.messages import Quality, Restored, RestoredDelta, RestoredView, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
-from tilemesh.runtime.archive_files import list_archive_paths
+from tilemesh.replication.storage.tile_records import TileRecord, restore_state
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import (
     check_model,
@@ -87,7 +87,7 @@ class TileReplay:
         decided, applied_ids = set(), set()
         for count, submit in enumerate(submits):
             epoch = max(epoch for epoch, start in self.epoch_starts.items() if start <= count)
-            if isinstance(submit, Restored):
+            if isinstance(submit, Restored | CheckpointState):
                 is_acceptable = submit.delta_id not in applied_ids
             else:
                 is_acceptable = (
@@ -96,7 +96,10 @@ class TileReplay:
                     and 0 <= len(self.applied) - remove_epoch(submit.base_version) <= max_base_age
                 )
             decided.add(submit.delta_id)
-            if is_acceptable and submit.model_hash in model.accepted_hashes:
+            has_model = (
+                isinstance(submit, CheckpointState) or submit.model_hash in model.accepted_hashes
+            )
+            if is_acceptable and has_model:
                 with suppress(MalformedDataError):
                     self.states.append(self._merge_command(submit))
                     self.applied.append(submit)
@@ -144,6 +147,8 @@ class TileReplay:
         return self.prefix_versions[min([*counts, len(self.prefix_versions) - 1])]
 
     def _merge_command(self, submit: Submit) -> TileState:
+        if isinstance(submit, CheckpointState):
+            return TileState.from_bytes(restore_state(b"", iter([TileRecord(b"", submit.payload)])))
         model = self._model.select_release(submit.model_hash)
         state, quality = self.states[-1], submit.base_quality
         base_epoch, base_version = get_epoch(submit.base_version), remove_epoch(submit.base_version)
@@ -240,13 +245,25 @@ def replay_run(path: str | Path) -> ReplayResult:
     directory = RunDirectory(path)
     plan = directory.read_plan()
     check_disks(directory, plan)
+    results = [_replay_sortie(directory, sortie_plan) for sortie_plan in plan.list_sorties()]
+    return ReplayResult(
+        [row for result in results for row in result.applied],
+        [text for result in results for text in result.mismatches],
+        sum(result.replica_count for result in results),
+        sum(result.tile_copy_count for result in results),
+        sum(result.archive_count for result in results),
+    )
+
+
+def _replay_sortie(directory: RunDirectory, plan: MissionPlan) -> ReplayResult:
     logs, model = read_replica_logs(directory, plan), SceneModel(plan.merge_rule)
     check_model(directory, model)
     check_model_hashes(directory, model, {submit.model_hash for submit in logs.list_submits()})
-    tile_events = read_history(directory).tile_events if any(logs.epochs.values()) else {}
+    is_recovered = any(epoch > plan.sortie.first_epoch for epoch in logs.epochs.values())
+    tile_events = read_history(directory).tile_events if is_recovered else {}
     tablet_views = {
         name: group_views_by_tile(read_tablet_views(directory, name=name).views)
-        for name in list_archive_paths(directory, plan)
+        for name in logs.archive_names
     }
 
     def replay_tile(tile: int) -> tuple[list[AppliedDelta], list[str]]:
@@ -267,6 +284,7 @@ def replay_run(path: str | Path) -> ReplayResult:
             )
             for name, replay in replays.replays.items()
             for version, submit in enumerate(replays.list_applied(name), 1)
+            if not isinstance(submit, CheckpointState)
         ]
         mismatches = list(replays.find_mismatches())
         for name, views in tablet_views.items():
@@ -280,5 +298,5 @@ def replay_run(path: str | Path) -> ReplayResult:
         [*logs.errors.values(), *(text for _, mismatches in results for text in mismatches)],
         logs.replica_count,
         sum(len(copies) for copies in logs.tiles.values()),
-        logs.archive_count,
+        len(logs.archive_names),
     )

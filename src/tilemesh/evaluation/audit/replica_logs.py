@@ -3,6 +3,7 @@
 import sqlite3
 import zlib
 from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from contextlib import closing
 from dataclasses import dataclass, field, replace
 from typing import Final, Self
@@ -10,17 +11,27 @@ from typing import Final, Self
 import msgspec
 
 from tilemesh.evaluation.parallel import map_in_workers
-from tilemesh.protocol.messages import Submit
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.messages import DeltaId, Quality, Submit
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.archive.store import Archive
+from tilemesh.replication.checkpoint.records import TileCheckpoint
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import Entry
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import archives, store
-from tilemesh.runtime.archive_files import list_archive_paths, read_archive
+from tilemesh.runtime.archive_files import read_archives, read_checkpoint
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 _REPLICAS_PER_TASK: Final = 4
+
+
+class CheckpointState(Submit, frozen=True, tag=0):
+    """Stands for the first version of a tile in a later sortie. `payload` is its snapshot."""
+
+
+_FirstStates = Mapping[int, Sequence[CheckpointState]]
+"""By shard."""
 
 
 @dataclass
@@ -55,7 +66,9 @@ class ReplicaLogs:
     rebuilding: set[tuple[str, int]] = field(default_factory=set)
     """(replica, shard) pairs in which the replica has lost its state and not yet caught up."""
     replica_count: int = 0
-    archive_count: int = 0
+    archive_names: set[str] = field(default_factory=set)
+    checkpoint: dict[int, TileCheckpoint] = field(default_factory=dict)
+    """By tile."""
     errors: dict[str, str] = field(default_factory=dict)
     """By replica name, for each disk that cannot be read."""
 
@@ -73,7 +86,8 @@ class ReplicaLogs:
             self.archives[tile] += archived_logs
 
     def list_submits(self) -> list[Submit]:
-        return [s for logs in self.tiles.values() for log in logs.values() for s in log.submits]
+        submits = (s for logs in self.tiles.values() for log in logs.values() for s in log.submits)
+        return [submit for submit in submits if not isinstance(submit, CheckpointState)]
 
     def split_logs(self, tile: int) -> tuple[dict[str, TileLog], list[TileLog]]:
         """Return the current logs of `tile` by replica name, and the superseded ones."""
@@ -106,39 +120,50 @@ def list_replica_disks(directory: RunDirectory, plan: MissionPlan) -> list[str]:
 
 
 def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs:
+    """`plan` is that of one sortie."""
     existing_names = list_replica_disks(directory, plan)
-    logs = ReplicaLogs()
+    logs, states = ReplicaLogs(checkpoint=read_checkpoint(directory, plan)), defaultdict(list)
+    for tile, record in logs.checkpoint.items():
+        if snapshot := record.snapshot:
+            state = CheckpointState(
+                DeltaId(TABLET_ID, tile, 0), tile, 0, Quality.FULL, 0, 0, snapshot
+            )
+            states[plan_shards(plan).tile_shards[tile]].append(state)
+            # A tablet shows this version even if its shard never starts.
+            logs.archives[tile].append(TileLog([state], epoch_starts={plan.sortie.first_epoch: 0}))
     for disk_logs in map_in_workers(
-        lambda name: _read_replica(directory, name), existing_names, chunk_size=_REPLICAS_PER_TASK
+        lambda name: _read_replica(directory, name, states),
+        existing_names,
+        chunk_size=_REPLICAS_PER_TASK,
     ):
         logs.merge_logs(disk_logs)
-    for name, path in list_archive_paths(directory, plan).items():
-        logs.merge_logs(_group_archive(name, read_archive(path, plan)))
-        logs.archive_count += 1
+    for name, archive in read_archives(directory, plan).items():
+        logs.merge_logs(_group_archive(name, archive, states))
+        logs.archive_names.add(name)
     return logs
 
 
-def _group_archive(name: str, archive: Archive) -> ReplicaLogs:
+def _group_archive(name: str, archive: Archive, states: _FirstStates) -> ReplicaLogs:
     """A branch that a leader of the same epoch has replaced was never committed, and is omitted."""
     logs = ReplicaLogs()
     for shard, tree in archive.trees.items():
         branches = [(list(enumerate(log.entries, 1)), log.commit_index) for log in tree.list_logs()]
         (entries, commit_index), *other_branches = branches
         logs.epochs[shard] = _find_last_epoch(entries[:commit_index])
-        for tile, tile_log in _group_entries(shard, entries, commit_index).items():
+        for tile, tile_log in _group_entries(shard, entries, commit_index, states).items():
             logs.tiles[tile][name] = replace(tile_log, is_on_tablet=True)
         for other_entries, _ in other_branches:
             if _find_last_epoch(other_entries) < _find_last_epoch(entries):
-                for tile, tile_log in _group_entries(shard, other_entries, 0).items():
+                for tile, tile_log in _group_entries(shard, other_entries, 0, states).items():
                     logs.archives[tile].append(tile_log)
     return logs
 
 
-def _read_replica(directory: RunDirectory, name: str) -> ReplicaLogs:
+def _read_replica(directory: RunDirectory, name: str, states: _FirstStates) -> ReplicaLogs:
     logs = ReplicaLogs()
     try:
         with closing(directory.open_database(name)) as database:
-            tile_logs = _read_disk(database, name, logs)
+            tile_logs = _read_disk(database, name, logs, states)
     except (sqlite3.DatabaseError, UnicodeDecodeError, msgspec.DecodeError, zlib.error) as error:
         logs.errors[name] = f"the disk of {name} cannot be read: {error}"
         return logs
@@ -153,16 +178,19 @@ def _find_last_epoch(entries: list[tuple[int, Entry[Submit]]]) -> int:
 
 
 def _group_entries(
-    shard: int, entries: list[tuple[int, Entry[Submit]]], applied_index: int
+    shard: int, entries: list[tuple[int, Entry[Submit]]], applied_index: int, states: _FirstStates
 ) -> dict[int, TileLog]:
+    first_entries = [
+        (1, Entry[Submit](e.term, s)) for _, e in entries[:1] for s in states.get(shard, ())
+    ]
     epoch, applied_epoch = 0, _find_last_epoch(entries[:applied_index])
     tile_logs = {
         tile: TileLog(
             log_end=(entries[-1][1].term, len(entries)), shard=shard, applied_epoch=applied_epoch
         )
-        for tile in {entry.command.tile for _, entry in entries if entry.command}
+        for tile in {entry.command.tile for _, entry in first_entries + entries if entry.command}
     }
-    for index, entry in entries:
+    for index, entry in first_entries + entries:
         if get_term_epoch(entry.term) != epoch:
             epoch = get_term_epoch(entry.term)
             for tile_log in tile_logs.values():
@@ -174,7 +202,9 @@ def _group_entries(
     return tile_logs
 
 
-def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> dict[int, TileLog]:
+def _read_disk(
+    database: sqlite3.Connection, name: str, logs: ReplicaLogs, states: _FirstStates
+) -> dict[int, TileLog]:
     tile_logs: dict[int, TileLog] = defaultdict(TileLog)
     for shard in store.list_shards(database):
         record = store.read_shard_record(database, shard)
@@ -182,11 +212,11 @@ def _read_disk(database: sqlite3.Connection, name: str, logs: ReplicaLogs) -> di
             logs.rebuilding.add((name, shard))
         logs.past_members[shard].update(record.past_members)
         entries = list(store.read_entries(database, shard))
-        tile_logs.update(_group_entries(shard, entries, record.applied_index))
+        tile_logs.update(_group_entries(shard, entries, record.applied_index, states))
         logs.epochs[shard] = _find_last_epoch(entries[: record.applied_index])
         for key in archives.list_archives(database, shard):
             entries = list(archives.read_intact_entries(database, key))
-            for tile, tile_log in _group_entries(shard, entries, 0).items():
+            for tile, tile_log in _group_entries(shard, entries, 0, states).items():
                 logs.archives[tile].append(tile_log)
     for stored in store.read_tiles(database):
         tile_logs[stored.tile].stored = stored

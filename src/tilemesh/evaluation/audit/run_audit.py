@@ -1,6 +1,8 @@
 """Checks a run's history, replica logs and tablet database against the five promises."""
 
 import sqlite3
+from bisect import bisect
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import chain, starmap
 from math import inf
@@ -17,6 +19,7 @@ from tilemesh.evaluation.audit.completeness import (
     check_unchanged,
     list_disk_losses,
 )
+from tilemesh.evaluation.audit.lineage import check_lineage
 from tilemesh.evaluation.audit.replay import TILES_PER_TASK, TileReplay, TileReplays, format_digest
 from tilemesh.evaluation.audit.replica_logs import read_replica_logs
 from tilemesh.evaluation.audit.tile_audit import TileAudit, Violation
@@ -25,6 +28,7 @@ from tilemesh.evaluation.parallel import map_in_workers
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import (
     check_model,
@@ -70,10 +74,10 @@ def audit_history(directory: RunDirectory, history: History) -> AuditResult:
         len(history.acks),
         len(history.refusals),
         sum(isinstance(e, ReadEvent) for events in history.tile_events.values() for e in events),
-        auditor.logs.replica_count,
+        sum(logs.replica_count for logs in auditor.sortie_logs),
         parameter_bytes,
         lost_count,
-        auditor.logs.archive_count,
+        sum(len(logs.archive_names) for logs in auditor.sortie_logs),
     )
 
 
@@ -86,12 +90,19 @@ class _Auditor:
         self._empty_replay = TileReplay(self._model, plan.max_base_age, ())
         check_disks(directory, plan)
         check_histories(directory, plan)
-        self.logs = read_replica_logs(directory, plan)
-        submits = self.logs.list_submits()
+        self.sortie_logs = [read_replica_logs(directory, item) for item in plan.list_sorties()]
+        self._drone_sorties = {
+            name: item.sortie.number
+            for item in plan.list_sorties()
+            for name in item.list_names(item.drone_ids)
+        }
+        submits = [submit for logs in self.sortie_logs for submit in logs.list_submits()]
         check_model_hashes(directory, self._model, {submit.model_hash for submit in submits})
         check_boots(directory, plan, history, (submit.delta_id for submit in submits))
         check_record_counts(directory, plan)
-        self.read_errors: list[Violation] = [(2, error) for error in self.logs.errors.values()]
+        self.read_errors: list[Violation] = [
+            (2, error) for logs in self.sortie_logs for error in logs.errors.values()
+        ]
         self.read_errors += [(3, f"incomplete record in {error}") for error in history.malformed]
         self._disk_losses = list_disk_losses(directory)
         self._boot_periods_s: dict[tuple[str, int], tuple[float, float]] = {}
@@ -111,7 +122,8 @@ class _Auditor:
                 self.read_errors.append((5, f"{tablet}'s database cannot be read: {error}"))
 
     def list_tiles(self) -> list[int]:
-        return sorted({*self.logs.tiles, *self._history.tile_events, *self._tablet_views})
+        logged_tiles = (tile for logs in self.sortie_logs for tile in logs.tiles)
+        return sorted({*logged_tiles, *self._history.tile_events, *self._tablet_views})
 
     def audit_tile(self, tile: int) -> tuple[list[Violation], int, int]:
         """Return the violations on `tile`, the bytes of its parameters, and its lost deltas."""
@@ -119,21 +131,42 @@ class _Auditor:
             return [(5, f"a record names tile {tile}, which is outside the grid")], 0, 0
         events: list[HistoryEvent] = list(self._history.tile_events.get(tile, ()))
         events += starmap(self._convert_stored_view, self._tablet_views.get(tile, ()))
-        logs, superseded_logs = self.logs.split_logs(tile)
+        audits, earlier_events = list[TileAudit](), list[HistoryEvent]()
+        for number, sortie_events in enumerate(self._split_events(events)):
+            audits.append(self._create_audit(number, tile, sortie_events, earlier_events))
+            earlier_events += sortie_events
+        violations = [violation for audit in audits for violation in audit.find_violations()]
+        if len(audits) > 1:
+            checkpoints = [logs.checkpoint.get(tile) for logs in self.sortie_logs]
+            violations += *audits[0].check_order(events), *check_lineage(tile, audits, checkpoints)
+            violations = list(dict.fromkeys(violations))
+        lost_count = sum(audit.count_lost_deltas() for audit in audits)
+        return violations, audits[-1].count_parameter_bytes(), lost_count
+
+    def _split_events(self, events: Iterable[HistoryEvent]) -> list[list[HistoryEvent]]:
+        """A scout's events are of its sortie, and a tablet's of the one that has their epoch."""
+        first_epochs = [plan.sortie.first_epoch for plan in self._plan.list_sorties()]
+        sortie_events: list[list[HistoryEvent]] = [[] for _ in first_epochs]
+        for event in events:
+            epoch = get_epoch(event.version) if isinstance(event, ReadEvent) else 0
+            number = self._drone_sorties.get(event.node, bisect(first_epochs, epoch) - 1)
+            sortie_events[number].append(event)
+        return sortie_events
+
+    def _create_audit(
+        self, sortie: int, tile: int, events: list[HistoryEvent], earlier_events: list[HistoryEvent]
+    ) -> TileAudit:
+        logs, superseded_logs = self.sortie_logs[sortie].split_logs(tile)
         named_logs = {str(index): log for index, log in enumerate(superseded_logs)}
-        audit = TileAudit(
+        return TileAudit(
             TileReplays(self._model, self._plan, tile, logs),
             list(TileReplays(self._model, self._plan, tile, named_logs).replays.values()),
             self._empty_replay,
             events,
             self._plan.max_base_age,
-            lambda t: self._list_lost_disks(tile, t),
+            lambda t: self._list_lost_disks(sortie, tile, t),
             self._boot_periods_s,
-        )
-        return (
-            list(audit.find_violations()),
-            audit.count_parameter_bytes(),
-            audit.count_lost_deltas(),
+            earlier_events,
         )
 
     def _convert_stored_view(self, reader: str, row: StoredView) -> ReadEvent:
@@ -154,14 +187,15 @@ class _Auditor:
             view_digest=view_digest,
         )
 
-    def _list_lost_disks(self, tile: int, t: float) -> set[str]:
-        shard = max(log.shard for log in self.logs.tiles[tile].values())
-        node_ids = self.logs.past_members[shard] or self._plan.replica_ids
+    def _list_lost_disks(self, sortie: int, tile: int, t: float) -> set[str]:
+        logs, plan = self.sortie_logs[sortie], self._plan.list_sorties()[sortie]
+        shard = max(log.shard for log in logs.tiles[tile].values())
+        node_ids = logs.past_members[shard] or plan.replica_ids
         lost = {name for fault in self._disk_losses if fault.at_s >= t for name in fault.nodes}
         return {
             name
-            for name in map(self._plan.get_node_name, node_ids)
-            if name in lost or name in self.logs.errors or (name, shard) in self.logs.rebuilding
+            for name in plan.list_names(node_ids)
+            if name in lost or name in logs.errors or (name, shard) in logs.rebuilding
         }
 
 

@@ -6,8 +6,10 @@ from functools import cached_property
 from typing import Final
 
 from tilemesh.evaluation.audit.replay import TileReplay, TileReplays, format_digest
+from tilemesh.evaluation.audit.replica_logs import CheckpointState
 from tilemesh.evaluation.history import AckEvent, HistoryEvent, ReadEvent, RefuseEvent, SubmitEvent
-from tilemesh.protocol.messages import Restored, RestoredView, Status
+from tilemesh.model.field.tile_state import TileState
+from tilemesh.protocol.messages import Restored, RestoredView, Status, Submit
 from tilemesh.protocol.versions import get_epoch, remove_epoch
 
 Violation = tuple[int, str]
@@ -28,20 +30,24 @@ class TileAudit:
         max_base_age: int,
         list_lost_disks: Callable[[float], set[str]],
         boot_periods_s: Mapping[tuple[str, int], tuple[float, float]],
+        earlier_events: Sequence[HistoryEvent] = (),
     ) -> None:
         """`list_lost_disks(t)` names the shard's members that lost their disk after time `t`.
 
-        `boot_periods_s` has the first and last time of each node's boots.
+        `boot_periods_s` has the first and last time of each node's boots. `earlier_events` are of
+        the sorties before this one, from which it may restore deltas and views.
         """
         self._boot_periods_s = boot_periods_s
         self._replays = replays
         self._superseded_replays = superseded_replays
-        self._events = events
+        self._events, self._all_events = events, [*earlier_events, *events]
         self._max_base_age = max_base_age
         self._list_lost_disks = list_lost_disks
-        self._submits = {e.delta: e for e in reversed(events) if isinstance(e, SubmitEvent)}
+        self._submits = {
+            e.delta: e for e in reversed(self._all_events) if isinstance(e, SubmitEvent)
+        }
         self._acks = [event for event in events if isinstance(event, AckEvent)]
-        self._refusals = {e.delta: e for e in events if isinstance(e, RefuseEvent)}
+        self._refusals = {e.delta: e for e in self._all_events if isinstance(e, RefuseEvent)}
         self._committed = max(map(replays.list_applied, replays.logs), key=len, default=[])
         self._replay, self._version = self._select_replay(empty_replay)
 
@@ -52,15 +58,28 @@ class TileAudit:
         for ack in self._acks:
             yield from self._check_copies(ack)
             yield from self._check_ack(ack)
-        for refusal in self._refusals.values():
+        for refusal in {e.delta: e for e in self._events if isinstance(e, RefuseEvent)}.values():
             yield from self._check_refusal(refusal)
         yield from self._check_replaced_evidence()
-        yield from self._check_order()
+        yield from self.check_order(self._events)
         yield from self._check_contents()
+
+    def list_applied_deltas(self) -> list[str]:
+        return _list_delta_ids(self._replay.applied[: self._version])
+
+    def list_deltas_of_state(self, version: int, state: TileState) -> list[str] | None:
+        """Return the deltas that these logs applied up to `version`; None unless it is `state`."""
+        count, data = remove_epoch(version), state.to_bytes()
+        matches = (r for r in self._list_replays(version) if r.states[count].matches(data))
+        return next((_list_delta_ids(replay.applied[:count]) for replay in matches), None)
+
+    def list_kept_deltas(self) -> set[str]:
+        """Return the acknowledged deltas that are in a log."""
+        return {ack.delta for ack in self._acks} & (self._holders.keys() | self._superseded_ids)
 
     def count_lost_deltas(self) -> int:
         """Return how many acknowledged deltas are in no log, not even a superseded one."""
-        return len({ack.delta for ack in self._acks} - self._holders.keys() - self._superseded_ids)
+        return len({ack.delta for ack in self._acks} - self.list_kept_deltas())
 
     def count_parameter_bytes(self) -> int:
         return self._replay.states[self._version].count_parameter_bytes()
@@ -134,6 +153,8 @@ class TileAudit:
         for submit in self._committed:
             delta, tile = str(submit.delta_id), submit.tile
             submission = self._submits.get(delta)
+            if isinstance(submit, CheckpointState):
+                continue  # See `lineage`.
             if isinstance(submit, RestoredView):
                 yield from self._check_view(submit)
             elif submission is None:
@@ -197,7 +218,9 @@ class TileAudit:
 
     @cached_property
     def _read_versions(self) -> set[int]:
-        return {e.version for e in self._events if isinstance(e, ReadEvent) and e.status == "ok"}
+        return {
+            e.version for e in self._all_events if isinstance(e, ReadEvent) and e.status == "ok"
+        }
 
     @cached_property
     def _restored_ids(self) -> set[str]:
@@ -255,11 +278,11 @@ class TileAudit:
             if count > 1:
                 yield 2, f"the evidence of delta {old} was submitted again in {count} deltas"
 
-    def _check_order(self) -> Iterator[Violation]:
+    def check_order(self, events: Sequence[HistoryEvent]) -> Iterator[Violation]:
         """A reader's versions never go back, also across restarts; a base was read before use."""
         reads: dict[str, list[ReadEvent]] = {}
         versions_read: set[tuple[str, int, int]] = set()
-        for event in self._events:
+        for event in events:
             if isinstance(event, ReadEvent) and event.status == "ok":
                 earlier = reads.setdefault(event.node, [])
                 versions = (r.version for r in earlier if self._precedes_read(r, event))
@@ -311,6 +334,10 @@ class TileAudit:
             yield 5, f"{description} with digest {read.digest}, which the log does not produce"
         elif read.view_digest != format_digest(matches[0].get_view(count, read.quality)):
             yield 5, f"{description} and decoded content that the log does not produce"
+
+
+def _list_delta_ids(submits: Sequence[Submit]) -> list[str]:
+    return [str(s.delta_id) for s in submits if not isinstance(s, CheckpointState | RestoredView)]
 
 
 def _describe_delta(event: SubmitEvent | AckEvent | RefuseEvent) -> str:

@@ -22,6 +22,7 @@ from tilemesh.evaluation.reports.latencies import (
 from tilemesh.evaluation.reports.node_series import AIR_CLASSES, NodeSeries, sum_counts
 from tilemesh.evaluation.reports.roofline import Roofline, compute_roofline
 from tilemesh.evaluation.reports.simplifications import list_simplifications
+from tilemesh.evaluation.reports.sorties import SortieScores
 from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scores import (
@@ -140,6 +141,7 @@ class Report(FinalScores, frozen=True, kw_only=True):
     shutdown_count: int = 0
     """The drones that reached the end of `swarm.radio_time_s`."""
     tablets: tuple[TabletScores, ...] = ()
+    sorties: tuple[SortieScores, ...] = ()
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))
@@ -179,14 +181,15 @@ def build_report(
         invalid_reasons += (f"it cannot be audited, since {audit.reason}",)
     air_bytes = np.sum([node.sent_bytes[-1] for node in nodes], axis=0)
     full_disks = diagnosis.list_full_disks(nodes, plan.flash_bytes)
+    is_one_flight = len(plan.list_sorties()) == 1
     cut_off_nodes = (
         diagnosis.list_cut_off_nodes(world, directory, run, nodes)
-        if scores.failures or _list_no_loss_failures(scores)
+        if is_one_flight and (scores.failures or _list_no_loss_failures(scores))
         else ()
     )
     flight_causes = (
         list_flight_causes(world, directory, run, nodes, scores.explored_s)
-        if scores.failures
+        if is_one_flight and scores.failures
         else ()
     )
     return Report(

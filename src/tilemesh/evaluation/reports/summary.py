@@ -23,6 +23,7 @@ def summarize_report(report: Report) -> list[str]:
         *_describe_audit(report),
         _describe_map(report),
         *_describe_tablets(report),
+        *_describe_sorties(report),
         *_describe_colors(report),
         _describe_traffic(report),
         *_describe_faults(report),
@@ -82,6 +83,8 @@ def _describe_outcome(report: Report) -> str:
         fault = find_degrading_fault(report, intervals[-1][1])
         ending = f"until {describe_degrading_fault(fault)}" if fault else "and then degraded"
         sentences.append(f"It had been usable {periods}, {ending}.")
+    if report.time_to_usable_s is not None and report.failures:
+        sentences.append(f"At the end, it was not usable: {_list_items(report.failures, '; ')}.")
     if report.explored_s not in (None, report.flight_bound_s):
         sentences.append(f"The scouts had seen enough at {report.explored_s:.0f} s.")
     if report.flight_bound_s is not None:
@@ -192,6 +195,13 @@ def _describe_tablets(report: Report) -> Iterator[str]:
             for t in [tablet.time_to_usable_s]
         )
         yield f"Usable, from each tablet's start: {', '.join(times)}."
+
+
+def _describe_sorties(report: Report) -> Iterator[str]:
+    if len(report.sorties) > 1:
+        times_s = (sortie.time_to_resurveyed_s for sortie in report.sorties)
+        times = ", ".join("never" if t is None else f"{t:.0f} s" for t in times_s)
+        yield f"Surveyed, from the launch of each of the {len(report.sorties)} sorties: {times}."
 
 
 def _describe_colors(report: Report) -> Iterator[str]:

@@ -68,6 +68,7 @@ class Timeline:
         link_bytes: Counter[tuple[str, str]] = Counter()
         for node in self.nodes:
             for record in node.final_records:
+                plan = [p for p in self._plan.list_sorties() if p.sortie.start_s <= record.t][-1]
                 for sender, byte_count in record.counters.busiest_senders.items():
-                    link_bytes[self._plan.get_node_name(sender), node.name] += byte_count
+                    link_bytes[plan.get_node_name(sender), node.name] += byte_count
         return [(*link, byte_count) for link, byte_count in link_bytes.most_common(count)]

@@ -31,12 +31,21 @@ class PlannedFrames:
 
 
 class LoggedFrames(PlannedFrames):
-    """Follows the flight logs of a run. A drone with an autopilot keeps its planned frames."""
+    """Follows the flight logs of a run. A drone with an autopilot keeps its planned frames.
+
+    Node ids are those of `protocol.site_plan`.
+    """
 
     def __init__(self, world: World, directory: RunDirectory) -> None:
         super().__init__(world)
-        get_name = world.create_mission_plan(b"").get_node_name
-        node_ids = list(filter(world.is_steered, self.times_s))
+        get_name = world.create_site_plan().get_node_name
+        worlds = map(world.select_sortie, range(len(world.launches)))
+        self._sources = {
+            item.launch.sortie.drone_offset + node_id: (item, node_id)
+            for item in worlds
+            for node_id in filter(item.is_steered, item.flight_plan.flights)
+        }
+        node_ids = list(self._sources)
         self._tails = {n: LineTail(directory.get_flight_log_path(get_name(n))) for n in node_ids}
         self._captures: dict[int, list[Capture]] = {node_id: [] for node_id in node_ids}
         self.times_s |= dict.fromkeys(node_ids, np.empty(0))
@@ -51,4 +60,4 @@ class LoggedFrames(PlannedFrames):
     def render_frame(self, node_id: int, index: int, noisy: bool) -> SensorFrame:
         if node_id not in self._captures:
             return super().render_frame(node_id, index, noisy)
-        return self._captures[node_id][index].render_frame(self._world, node_id, noisy)
+        return self._captures[node_id][index].render_frame(*self._sources[node_id], noisy)

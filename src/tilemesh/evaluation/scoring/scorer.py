@@ -40,6 +40,7 @@ from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.graphics.triangles import convert_mesh
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import CELL_FREE, get_tile_slices
+from tilemesh.scenario.launches import list_idle_periods
 from tilemesh.world.world import World
 
 Source = TypeVar("Source")
@@ -74,6 +75,7 @@ class Scorer:
         self._is_recording = world.is_recording
         self._frame_conflict_share = world.building.frame_conflict_share
         self._end_s = math.inf
+        self._idle_periods = list_idle_periods(world.scenario)
         self._color_score: ColorScore | None = None
         """Cached until a tile changes."""
         self._reset_scores(initial)
@@ -106,8 +108,14 @@ class Scorer:
 
     def sample_until(self, t: float) -> None:
         """Take the samples that are due up to `t`. All updates up to `t` must have been added."""
-        while (sample_s := len(self.samples) * SAMPLE_INTERVAL_S) <= t:
+        while (sample_s := self._find_next_sample_time()) <= t:
             self.samples.append(self.score_map(sample_s))
+
+    def _find_next_sample_time(self) -> float:
+        """No sample is taken while no node runs."""
+        t = self.samples[-1].t + SAMPLE_INTERVAL_S if self.samples else 0.0
+        t = next((end_s for start_s, end_s in self._idle_periods if start_s < t < end_s), t)
+        return math.ceil(t / SAMPLE_INTERVAL_S) * SAMPLE_INTERVAL_S
 
     def score_map(self, t: float) -> ScoreSample:
         """Score the map as it stands, given the rays cast up to `t`, without recording a sample."""

@@ -5,7 +5,7 @@ Every result carries the time of its first frame, so tracing ahead never changes
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -84,7 +84,7 @@ class Visibility:
         temporary = [outage for outage in outages if math.isfinite(outage.end_s)]
         self._epoch_starts_s = {
             n: sorted(starts_s.union(*((o.start_s, o.end_s) for o in temporary if o.node_id == n)))
-            for n in world.flight_plan.flights
+            for n in self.frames.times_s
         }
         self._chunks: dict[tuple[int, int], list[_Chunk]] = defaultdict(list)
         self._scouts = {
@@ -92,7 +92,7 @@ class Visibility:
             for node_id, flight in world.flight_plan.flights.items()
             if flight.role == "scout"
         }
-        self._traced_counts = dict.fromkeys(world.flight_plan.flights, 0)
+        self._traced_counts = dict.fromkeys(self.frames.times_s, 0)
         self.sweep_end_s = world.flight_plan.sweep_end_s
 
     def trace_sweep(self) -> None:
@@ -116,11 +116,13 @@ class Visibility:
         holes_s = dict(zip(self._holes, self.hole_seen_s.tolist(), strict=True))
         return SeenTimes(holes_s, self.crossed_s, self.points.first_seen_s)
 
-    def find_seen_times(self, end_s: float, outages: Sequence[Outage]) -> SeenTimes:
-        """Return the times of the frames that running scouts took up to `end_s`."""
+    def find_seen_times(
+        self, end_s: float, outages: Sequence[Outage], node_ids: Container[int] | None = None
+    ) -> SeenTimes:
+        """Return the times of the frames that running scouts, or `node_ids`, took up to `end_s`."""
         self.trace_until(end_s)
         seen_s = np.full(self._point_offset + len(self.points), np.inf, dtype=np.float32)
-        for _, _, (indices, times_s) in self._select_chunks(end_s, outages):
+        for _, _, (indices, times_s) in self._select_chunks(end_s, outages, node_ids):
             seen_s[indices] = np.minimum(seen_s[indices], times_s)
         holes_s, cells_s, points_s = np.split(seen_s, [len(self._holes), self._point_offset])
         return SeenTimes(dict(zip(self._holes, holes_s.tolist(), strict=True)), cells_s, points_s)
@@ -150,15 +152,15 @@ class Visibility:
         return surviving, remote & np.isinf(connected_s), remote & (connected_s >= return_s)
 
     def _select_chunks(
-        self, end_s: float, outages: Sequence[Outage]
+        self, end_s: float, outages: Sequence[Outage], node_ids: Container[int] | None = None
     ) -> Iterator[tuple[int, float, _Chunk]]:
         """Yield (node id, start of the epoch, items) of the frames that reached a running scout.
 
         A replica steers by its frames, and never maps them.
         """
-        get_role = self._world.create_mission_plan(b"").get_role
+        node_ids = set(self._world.create_site_plan().scout_ids) if node_ids is None else node_ids
         for (node_id, epoch), chunks in self._chunks.items():
-            if get_role(node_id) != "scout":
+            if node_id not in node_ids:
                 continue
             start_s = self._epoch_starts_s[node_id][epoch]
             last_s = np.float32(min(end_s, self.frames.times_s[node_id].max(initial=-math.inf)))

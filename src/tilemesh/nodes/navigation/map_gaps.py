@@ -49,6 +49,7 @@ class MapGaps:
         self._change_check_s = 0.0
         self._known_counts = deque([0], _QUIET_CHECK_COUNT)
         self._check_s = float(estimate_flight_s(plan, plan.entrance, plan_first_goals(plan)).max())
+        self._check_s += plan.sortie.start_s
 
     def record_cells(self, tile: int, cells: Bytes) -> None:
         x, y, z = self._grid.get_tile_index(tile)

@@ -222,7 +222,11 @@ class Archiver:
         self._verified_at, context = now, self._context
         try:
             if self._archive is None:
-                self._archive = Archive(context.platform.disk.archive_file, context.plan.mission_id)
+                self._archive = Archive(
+                    context.platform.disk.open_file,
+                    context.plan.mission_id,
+                    context.plan.sortie.number,
+                )
                 for shard, progress in self._shards.items():
                     progress.end = self._archive.trees[shard].end
             else:

@@ -9,6 +9,8 @@ import sqlite3
 from contextlib import closing, suppress
 from typing import Final
 
+import msgspec
+
 from tilemesh.nodes.tablet.store import (
     FORMAT,
     MapLayout,
@@ -106,6 +108,9 @@ class MapWriter:
         self.has_votes = VOTES.schema in read_schema(self._disk.database)
         if FORMAT.read_version(self._disk.database):
             store = TabletStore(self._disk.database)
+            if self._layout.sortie_start_s:
+                with suppress(msgspec.DecodeError, TypeError):  # The layout has no checksum.
+                    self._layout = self._layout.add_earlier_sorties(store.read_layout())
             self._sequence = store.read_last_sequence()
             self.newest_views = {view.tile: view for view in store.read_views()}
             self.status = self._synced_status = store.read_status()

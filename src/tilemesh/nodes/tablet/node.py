@@ -1,6 +1,7 @@
 """The tablet: receives every shard's feed, and stores each view before anything can show it."""
 
 import math
+import sqlite3
 from collections.abc import Sequence
 from contextlib import suppress
 from typing import Any, Final
@@ -21,6 +22,7 @@ from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.nodes.tablet.pose_table import PoseTable
+from tilemesh.nodes.tablet.reconciler import Reconciler
 from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.tile_times import TileTimes
@@ -31,6 +33,8 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.archive.messages import ArchiveReply
+from tilemesh.replication.checkpoint.copy import CheckpointCopy
+from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest, OriginList, OriginQuery
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.registers.messages import HolderAnnouncement, RegisterReply
 from tilemesh.replication.sharding.placement import plan_shards
@@ -60,6 +64,7 @@ def create_map_layout(plan: MissionPlan, tablet_id: int = TABLET_ID) -> MapLayou
         plan.site_rotation,
         search_maximum=plan.search_maximum,
         site=plan.site,
+        sortie_start_s=plan.sortie.start_s,
     )
 
 
@@ -77,6 +82,8 @@ class Tablet(MeshNode):
         self._stalls = StallMonitor(context, self._directory, self._views)
         self._restorer = ViewRestorer(context, self._directory, self._views)
         self._archiver = Archiver(context, self._directory, now)
+        self._checkpoint = CheckpointCopy(node_id, plan, platform, self._mesh)
+        self._reconciler = Reconciler(context, self._directory, self._views, self._checkpoint)
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
@@ -89,6 +96,8 @@ class Tablet(MeshNode):
 
     def _start_services(self, now: float) -> None:
         context, plan, stored_status = self._context, self._context.plan, self._store.status
+        if stored_status:
+            stored_status = stored_status.enter_sortie(self._layout, len(context.placement.members))
         self._witness = WitnessService(context.node_id, plan, self._platform, self._mesh, now)
         for row in self._store.newest_views.values():
             name = ViewId(row.version, row.digest, row.quality)
@@ -147,12 +156,18 @@ class Tablet(MeshNode):
             case CopyReport():
                 self._stalls.handle_report(now, source, message)
             case RestoreReply() if message.shard in self._feed.feeds:
+                self._reconciler.handle_reply(now, message)
                 if self._restorer.handle_reply(message):
                     self._feed.feeds[message.shard].request_deferred_views(now)
             case RegisterReply() | HolderAnnouncement():
                 self.operator_state.client.handle_message(now, source, message)
             case ArchiveReply():
                 self._archiver.handle_reply(now, source, message)
+            case OriginList():
+                self._reconciler.handle_origins(now, message)
+            case OriginQuery() | ChunkRequest() | Chunk():
+                with suppress(sqlite3.Error):  # Requests are repeated.
+                    self._checkpoint.handle_message(now, source, message)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
@@ -181,6 +196,9 @@ class Tablet(MeshNode):
         self._exchange_registers(now)
         self._witness.poll(now)
         self._restorer.poll(now)
+        self._reconciler.poll(now, self._feed.has_spare_air_time)
+        for shard in self._reconciler.pop_resumed_shards():
+            self._feed.feeds[shard].request_deferred_views(now)
         if now >= self._status_s:
             self._store_status(now)
         self._store.sync()
@@ -203,7 +221,7 @@ class Tablet(MeshNode):
     def get_status(self) -> dict[str, Any]:
         is_current = not self._store.is_loaded or self._feed.is_drained()
         is_current &= not (self._store.failure or self._restorer.list_deferred_tiles())
-        is_current &= self.operator_state.is_drained(self._tick_s)
+        is_current &= self.operator_state.is_drained(self._tick_s) and self._reconciler.is_idle
         is_current &= self._archiver.is_drained(self._tick_s)
         return {
             **super().get_status(),
@@ -237,7 +255,7 @@ class Tablet(MeshNode):
         self._view_bytes += sum(len(coded.data) for coded in batch.views)
         if (feed := self._feed.accept_batch(batch)) is None:
             return
-        deferred_tiles = {view.tile for view in batch.views if self._restorer.defer_view(view)}
+        deferred_tiles = {view.tile for view in batch.views if self._defer_view(view)}
         is_stored = True
         for view in batch.views:
             if view.tile not in deferred_tiles:
@@ -266,6 +284,10 @@ class Tablet(MeshNode):
             if feed.status and feed.status.is_withholding
             if now - (feed.contact_at or 0) < self._layout.silence_timeout_s
         ]
+
+    def _defer_view(self, view: CodedView) -> bool:
+        is_deferred = self._reconciler.defer_view(view)
+        return self._restorer.defer_view(view) if is_deferred is None else is_deferred
 
     def _get_version(self, tile: int) -> int:
         return held.version if (held := self._views.get_name(tile)) else 0
@@ -321,6 +343,7 @@ class Tablet(MeshNode):
             for shard, feed in feeds.items()
         )
         outdated_tiles = {tile for feed in feeds.values() for tile in feed.outdated_tiles}
+        outdated_tiles |= self._reconciler.deferred_tiles
         self._store.append_status(
             SwarmStatus(
                 now,

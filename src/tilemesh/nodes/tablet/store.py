@@ -67,6 +67,18 @@ class MapLayout(msgspec.Struct, frozen=True):
     search_maximum: Vector | None = None
     """The far corner of the box to search. None stands for the end of the grid."""
     site: Site | None = None
+    sortie_start_s: float = 0.0
+    earlier_sorties: tuple["MapLayout", ...] = ()
+    """Each has its own shards and drones, to which the statuses of its time refer."""
+
+    def select_sortie(self, t: float) -> "MapLayout":
+        layouts = self, *reversed(self.earlier_sorties)
+        return next((layout for layout in layouts if layout.sortie_start_s <= t), self)
+
+    def add_earlier_sorties(self, stored: "MapLayout") -> "MapLayout":
+        layouts = *stored.earlier_sorties, msgspec.structs.replace(stored, earlier_sorties=())
+        earlier = tuple(item for item in layouts if item.sortie_start_s < self.sortie_start_s)
+        return msgspec.structs.replace(self, earlier_sorties=earlier)
 
 
 class StoredView(NamedTuple):
@@ -176,6 +188,20 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Since when the tablet has listened without a gap, unless it has since the launch."""
     archive: ArchiveStatus | None = None
     """None without `MissionPlan.radio_time_s`."""
+
+    def enter_sortie(self, layout: MapLayout, shard_count: int) -> "SwarmStatus":
+        """Of an earlier sortie's status, keep only what is about the map."""
+        if self.t >= layout.sortie_start_s:
+            return self
+        return SwarmStatus(
+            self.t,
+            [None] * shard_count,
+            [],
+            [],
+            tile_uncertainties=self.tile_uncertainties,
+            changed_cells=self.changed_cells,
+            tile_times=self.tile_times,
+        )
 
 
 class TabletStore:

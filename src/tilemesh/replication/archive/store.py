@@ -1,4 +1,4 @@
-"""A tablet's archive: an append-only file of segments, in the frames of the redo log.
+"""A tablet's archive of one sortie: an append-only file of segments, in the frames of the redo log.
 
 Nothing is ever overwritten or truncated. A reader skips torn, damaged and foreign frames.
 """
@@ -10,7 +10,7 @@ from typing import Final
 
 import msgspec
 
-from tilemesh.protocol.hardware import File
+from tilemesh.protocol.hardware import FileOpener
 from tilemesh.replication.archive.log_tree import LogTree
 from tilemesh.replication.archive.messages import Segment
 from tilemesh.replication.storage.redo_log import Change, Position, RedoFile
@@ -22,8 +22,9 @@ _DECODER: Final = msgspec.msgpack.Decoder(Segment)
 class Archive:
     """Every method raises `sqlite3.Error` if the file fails, and then leaves `trees` unchanged."""
 
-    def __init__(self, file: File, mission_id: str) -> None:
-        self._file, self._frames = file, RedoFile(file, mission_id.encode())
+    def __init__(self, open_file: FileOpener, mission_id: str, sortie: int) -> None:
+        self._file = open_file(f"archive-{sortie}" if sortie else "archive")
+        self._frames = RedoFile(self._file, f"{mission_id} {sortie}".encode())
         self.trees: dict[int, LogTree] = defaultdict(LogTree)
         """By shard. They hold only what has been synced."""
         self.segments: list[Segment] = []

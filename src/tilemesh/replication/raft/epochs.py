@@ -7,10 +7,16 @@ a term. Within an epoch, every leader is elected under a configuration of that e
 from collections.abc import Sequence
 from typing import Final
 
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import EPOCH_COUNT
 
 TERMS_PER_EPOCH: Final = 2**16
 TERM_LIMIT: Final = EPOCH_COUNT * TERMS_PER_EPOCH
+
+
+def get_first_term(plan: MissionPlan) -> int:
+    """Return the term of a sortie's configurations from before its launch."""
+    return plan.sortie.first_epoch * TERMS_PER_EPOCH
 
 
 def get_term_epoch(term: int) -> int:

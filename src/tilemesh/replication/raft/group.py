@@ -9,10 +9,13 @@ from typing import Any, Final
 
 from msgspec.structs import astuple
 
-from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.election import Election
-from tilemesh.replication.raft.epochs import TERM_LIMIT, choose_epoch_term, get_term_epoch
+from tilemesh.replication.raft.epochs import (
+    choose_epoch_term,
+    get_first_term,
+    get_term_epoch,
+)
 from tilemesh.replication.raft.failure_detector import CONTACT_TIMEOUT_S, Suspicion
 from tilemesh.replication.raft.follower import RECENT_CONTACT_S, Follower
 from tilemesh.replication.raft.host import Host
@@ -73,7 +76,7 @@ class Group:
         else:
             self._election_s = now + _RESTART_DELAY_S + _ELECTION_STAGGER_S * self._get_rank()
             self._probe_s = self._leaderless_s = now
-        self._may_be_voter = log.configuration.term > 0
+        self._may_be_voter = log.configuration.term > get_first_term(host.plan)
         """A leader has invited an earlier incarnation, and has neither named nor dismissed this."""
         if not (self._is_voter() or self._may_be_voter):
             self.forget_votes()
@@ -81,7 +84,11 @@ class Group:
     @property
     def is_dormant(self) -> bool:
         """Whether this node has its state from before launch, and awaits `start_launch`."""
-        return self.log.term == self.log.incarnation.copy_id == 0 and self._leaderless_s == math.inf
+        return self._has_launch_state and self._leaderless_s == math.inf
+
+    @property
+    def _has_launch_state(self) -> bool:
+        return self.log.term == get_first_term(self._host.plan) and not self.log.incarnation.copy_id
 
     @property
     def is_candidate(self) -> bool:
@@ -212,7 +219,7 @@ class Group:
             and not self._awaits_candidate(now)
         ):
             # The first candidate of a mission has no leader to disturb.
-            is_first = self.log.term == self.log.incarnation.copy_id == self._get_rank() == 0
+            is_first = self._has_launch_state and self._get_rank() == 0
             self._start_election(now, is_pre_vote=not is_first)
 
     def advance(self, now: float) -> float:
@@ -246,7 +253,7 @@ class Group:
     def force_leadership(self, now: float) -> None:
         """The operator's recovery: declare every other voter lost, and continue from this log."""
         log, members, term = self.log, (self._host.node_id,), self._choose_epoch_term()
-        if term >= TERM_LIMIT:
+        if get_term_epoch(term) >= self._host.plan.epoch_limit:
             return
         self._enter_term(now, term)
         sequence = max(term, log.configuration.sequence + 1)  # Clients compare only sequences.
@@ -255,7 +262,7 @@ class Group:
 
     def record_client_epoch(self, now: float, epoch: int) -> None:
         """A client has seen `epoch`, and accepts no version of an earlier one."""
-        epoch_limit = EPOCH_COUNT - len(self._host.plan.replica_ids)
+        epoch_limit = self._host.plan.epoch_limit - len(self._host.plan.replica_ids)
         if max(self._client_epoch, self.log.epoch) < epoch < epoch_limit:
             self._client_epoch, self._client_epoch_s = epoch, now
 
@@ -273,7 +280,8 @@ class Group:
     def _announce_epoch(self, now: float, leader: Leader) -> None:
         """Any replica may hold a log of an earlier epoch, or still serve it with others."""
         host = self._host
-        if self.log.epoch and now >= self._announcement_s and leader.may_commit:
+        is_recovered = self.log.epoch > host.plan.sortie.first_epoch
+        if is_recovered and now >= self._announcement_s and leader.may_commit:
             self._announcement_s = now + _ANNOUNCEMENT_INTERVAL_S * host.mesh.get_retry_factor()
             others = set(host.plan.replica_ids) - {host.node_id, *leader.followers}
             if routed := sorted(n for n in others if host.mesh.estimate_cost(n) < math.inf):
@@ -451,7 +459,7 @@ class Group:
         term = self.log.term + 1
         if begins_epoch or get_term_epoch(term) != get_term_epoch(self.log.configuration.term):
             term = self._choose_epoch_term()
-        if term >= TERM_LIMIT:
+        if get_term_epoch(term) >= self._host.plan.epoch_limit:
             self._election = None
             return
         if not is_pre_vote:

@@ -40,6 +40,10 @@ class GapCloser:
         """By tile, a version without its epoch up to which a replay is known to be exact."""
         self._last_gap_index = 0
 
+    def record_checkpoint(self, tiles: Iterable[int]) -> None:
+        """The first version of `tiles` needs no entry."""
+        self._exact_counts.update(tiles)
+
     def rewrite_archive(self, database: sqlite3.Connection, key: int, tiles: Iterable[int]) -> None:
         """Fill the gaps with empty entries. Deltas without a base move behind the readable end."""
         last_index, _ = next(LOG.scan_intact_backwards(database, key), (0, None))

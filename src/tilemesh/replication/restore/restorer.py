@@ -173,7 +173,12 @@ class Restorer:
             if is_last:
                 first_tile = self._batch[0].tile if self._batch else tile
                 self._set_pending_tiles(other for other in incomplete_tiles if other >= first_tile)
+            while not self._context.checkpoint.request_tiles([tile]):
+                yield _QUEUE_POLL_INTERVAL_S
             replay = TileReplay(self._model, self._context.plan.max_base_age, epochs)
+            replay.load_checkpoint(
+                min(epochs - {0}, default=0), self._context.checkpoint.load_state(tile)
+            )
             for index in (i for i, other in enumerate(entry_tiles, 1) if other == tile):
                 entries = self._read_entries(key, index, 1)
                 if not entries or (submit := entries[0].command) is None:

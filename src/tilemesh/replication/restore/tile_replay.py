@@ -40,11 +40,20 @@ class TileReplay:
             + 8 * (len(self._applied_hashes) + len(self._refused_hashes))
         )
 
-    def apply_command(self, epoch: int, submit: Submit) -> bool:
-        """Return whether `submit`, the tile's next command, made a version."""
+    def load_checkpoint(self, epoch: int, state: TileState | None) -> None:
+        """Start like a replica that applies the log's first entry, which is of `epoch`."""
+        if state:
+            self._enter_epoch(epoch)
+            self.store_state(0, state)
+
+    def _enter_epoch(self, epoch: int) -> None:
         if epoch != get_epoch(self._version):
             self._version = replace_epoch(self._version, epoch)
             self._epoch_starts.append((self._version, self._state))
+
+    def apply_command(self, epoch: int, submit: Submit) -> bool:
+        """Return whether `submit`, the tile's next command, made a version."""
+        self._enter_epoch(epoch)
         id_hash = hash(astuple(submit.delta_id))
         is_stale = self._version - submit.base_version > self._max_base_age
         is_applied = (

@@ -9,7 +9,6 @@ from typing import NamedTuple
 
 from tilemesh.protocol.messages import DeltaId, Submit
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.messages import Configuration, Entry, Incarnation
@@ -169,7 +168,7 @@ def _has_complete_log(
 
 def has_free_epoch(plan: MissionPlan, known_epoch: int) -> bool:
     """Return whether every replica can begin an epoch after `known_epoch`."""
-    return known_epoch + len(plan.replica_ids) < EPOCH_COUNT
+    return known_epoch + len(plan.replica_ids) < plan.epoch_limit
 
 
 def list_restorable_ids(databases: Iterable[sqlite3.Connection], shard: int) -> set[DeltaId]:

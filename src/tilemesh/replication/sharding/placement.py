@@ -19,6 +19,7 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import FLOOR_DISTANCE, plan_stations
 from tilemesh.protocol.stations import estimate_distance as estimate_distance
+from tilemesh.replication.raft.epochs import get_first_term
 from tilemesh.replication.raft.messages import (
     MAX_VOTER_COUNT,
     MEMBER_COUNT,
@@ -60,6 +61,7 @@ class Placement:
     witnesses: _Table
     """The initial witnesses among the replicas. A tablet makes an odd count of voters even."""
     tablet_id: int
+    first_term: int
 
     @property
     def nbytes(self) -> int:
@@ -75,7 +77,7 @@ class Placement:
 
     def create_configuration(self, shard: int) -> Configuration:
         voters = tuple(Incarnation(node_id, 0, 0) for node_id in sorted(self._list_voters(shard)))
-        return Configuration(0, 0, self.members[shard], (), voters)
+        return Configuration(self.first_term, 0, self.members[shard], (), voters)
 
     def _list_voters(self, shard: int) -> tuple[int, ...]:
         replicas = self.members[shard] + self.witnesses[shard]
@@ -125,6 +127,7 @@ def plan_shards(plan: MissionPlan) -> Placement:
         _Table(voter_ids[:, :MEMBER_COUNT]),
         _Table(voter_ids[:, MEMBER_COUNT:]),
         plan.tablet_ids[0],
+        get_first_term(plan),
     )
 
 

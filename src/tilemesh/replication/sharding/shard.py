@@ -274,7 +274,7 @@ class Shard:
         return now if self._has_entries_to_apply() else due_s
 
     def _has_entries_to_apply(self) -> bool:
-        return self.log.unapplied_count > 0
+        return self.log.unapplied_count > 0 and self._machine.request_checkpoint()
 
     def _choose_restore_target(self, now: float) -> int:
         """Only a member watches the leader, so the others try each member in turn."""

@@ -48,6 +48,13 @@ class StateMachine:
         """Return the outcome that the committed state already decides, if there is one."""
         return self.find_outcome(delta.delta_id) or self.check_age(delta)
 
+    def request_checkpoint(self) -> bool:
+        """Return whether entries can be applied. The first one needs the sortie's checkpoint."""
+        context = self._context
+        if self._log.record.applied_index or not context.plan.sortie.number:
+            return True
+        return context.checkpoint.request_tiles(context.placement.get_tiles(self._log.group))
+
     def apply_entries(self, max_count: int) -> Iterator[tuple[int, Submit, OutcomeRecord]]:
         """Apply committed entries, and yield the index and the outcome of each delta."""
         record = self._log.record
@@ -56,9 +63,18 @@ class StateMachine:
             record.applied_index = index
             if self._log.applied_epoch != self.epoch:
                 self._set_epoch()
+            if index == 1:
+                self._load_checkpoint()
             if isinstance(entry.command, Submit):
                 yield index, entry.command, self._apply_delta(index, entry.command)
         self._log.save_record()
+
+    def _load_checkpoint(self) -> None:
+        """A tile that an earlier sortie has mapped gets that state as its first version."""
+        for tile in self._context.placement.get_tiles(self._log.group):
+            if state := self._context.checkpoint.load_state(tile):
+                self._tiles.store_state(tile, state)
+                self._log.record.version_count += 1
 
     def _apply_delta(self, index: int, submit: Submit) -> OutcomeRecord:
         outcome = self.get_final_outcome(submit)
@@ -101,7 +117,12 @@ class StateMachine:
 
     def _close_gaps(self, archive_key: int) -> None:
         closer = GapCloser(self._model, self._tiles, self.outcomes, self._log.record.applied_index)
-        tiles = self._context.placement.get_tiles(self._log.group)
+        tiles, checkpoint = (
+            self._context.placement.get_tiles(self._log.group),
+            self._context.checkpoint,
+        )
+        if checkpoint.request_tiles(tiles):
+            closer.record_checkpoint(tile for tile in tiles if checkpoint.load_state(tile))
         closer.rewrite_archive(self._context.database, archive_key, tiles)
 
     def _reset_state(self) -> None:

@@ -55,7 +55,7 @@ class ShardLog(Log[Submit]):
         if has_corrupt_end or self.record.applied_index > last_intact_index:
             self.is_repaired = is_lost = True
         self._intact_count = self._count_intact_entries() if self.gap else 0
-        self.record.term = max(self.record.term, self.end[0])
+        self.record.term = max(self.record.term, self.end[0], context.placement.first_term)
         if self.record.applied_index != store.UNKNOWN_APPLIED_INDEX:
             self.advance_commit(min(self.record.applied_index, self.last_index))
         self.incarnation = Incarnation(context.node_id, self.record.copy_id, context.nonce)

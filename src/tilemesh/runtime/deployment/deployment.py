@@ -65,6 +65,8 @@ def plan_deployment(
     options: RunOptions = DEFAULT_OPTIONS,
 ) -> NodeConfig:
     """Write a run directory with initialized disks and configs; return host 0's config."""
+    if world.scenario.sorties:
+        raise ScenarioError("sorties work only with `run` and `simulate`; a plan has one launch")
     plan = world.create_mission_plan(secrets.token_bytes(32))
     plan = msgspec.structs.replace(plan, model_hash=SceneModel(plan.merge_rule).model_hash)
     node_hosts = tuple(assign_hosts(plan, len(hosts)))

@@ -8,14 +8,13 @@ that a paused node can be killed.
 import math
 import shutil
 from collections.abc import Callable, Collection
-from contextlib import suppress
 from functools import partial
 from heapq import heappop, heappush
 from itertools import count
 from pathlib import Path
 from typing import Final, Protocol
 
-from tilemesh.runtime.disk import copy_database, get_archive_path
+from tilemesh.runtime.disk import copy_database, list_node_files
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.shutdowns import has_landed_at_entrance
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
@@ -40,6 +39,13 @@ class Driver(Protocol):
     def resume_node(self, node_id: int) -> None: ...
 
     def add_link_fault(self, link_fault: LinkFault) -> None: ...
+
+
+class _IdleDriver:
+    def _ignore_call(self, *arguments: object, **keywords: object) -> None:
+        pass
+
+    start_node = kill_node = pause_node = resume_node = add_link_fault = _ignore_call
 
 
 class FaultInjector:
@@ -67,12 +73,18 @@ class FaultInjector:
         self._pause_indices: dict[int, int] = {}
         self._actions: list[tuple[float, int, Callable[[], None]]] = []
         self._sequence = count()
-        self._events = list_fault_events(mission.scenario)
+        start_s, stop_s = mission.start_s, mission.world.launch.next_start_s
+        self._events = [
+            e for e in list_fault_events(mission.scenario) if start_s <= e.fault.at_s < stop_s
+        ]
         """Every `index` below is a position in this list."""
         plan, tablets = mission.plan, mission.scenario.all_tablets
         self._unstarted_ids: set[int] = set()
         for node_id, tablet in zip(plan.tablet_ids, tablets, strict=True):
-            if tablet.start_s:
+            if mission.names[node_id] in mission.destroyed_names:
+                self.lost_ids.add(node_id)
+                self._destroyed_ids.add(node_id)
+            elif tablet.start_s > start_s:
                 self._unstarted_ids.add(node_id)
                 self._down_ids.add(node_id)
                 self._schedule(tablet.start_s, partial(self._restart_node, node_id))
@@ -119,6 +131,12 @@ class FaultInjector:
                 and max(0, fault.at_s - fault.rollback_s) <= now < fault.at_s
             ):
                 self._take_snapshots(index)  # The disks have not changed while this host was down.
+
+    def skip_idle_time(self, until_s: float) -> None:
+        """Apply the faults before `until_s` to the disks. All nodes have ended."""
+        self._driver = _IdleDriver()
+        self.lost_ids &= self._destroyed_ids  # The other tablets start again.
+        self.advance(math.nextafter(until_s, -math.inf))
 
     def is_down(self, node_id: int) -> bool:
         return node_id in self._down_ids or node_id in self.lost_ids
@@ -171,7 +189,9 @@ class FaultInjector:
             self._driver.kill_node(node_id)
         if node_id in self._hosted_ids:
             name, t = mission.names[node_id], mission.plan.get_radio_end_s(node_id)
-            is_at_entrance = has_landed_at_entrance(mission, node_id, t)
+            is_at_entrance = has_landed_at_entrance(
+                mission.world, mission.directory, node_id, name, t
+            )
             self.shutdowns.append(ShutdownRecord(name, t, is_at_entrance))
             directory = mission.directory.get_node_directory(name)
             if not is_at_entrance and directory.exists():
@@ -265,8 +285,8 @@ class FaultInjector:
         snapshot_path = self._get_snapshot_path(index, node_id)
         if kind == "rollback" and snapshot_path.exists():
             snapshot_path.rename(database_path)
-            with suppress(FileNotFoundError):
-                get_archive_path(snapshot_path).rename(get_archive_path(database_path))
+            for path in list_node_files(snapshot_path):
+                path.rename(database_path.with_suffix(path.suffix))
 
     def _take_snapshots(self, index: int) -> None:
         """Copy every disk, since the targets are drawn only when the fault begins."""
@@ -275,13 +295,14 @@ class FaultInjector:
             snapshot_path = self._get_snapshot_path(index, node_id)
             if database_path.exists() and not snapshot_path.exists():
                 copy_database(database_path, snapshot_path)
-                with suppress(FileNotFoundError):
-                    shutil.copy(get_archive_path(database_path), get_archive_path(snapshot_path))
+                for path in list_node_files(database_path):
+                    shutil.copy(path, snapshot_path.with_suffix(path.suffix))
 
     def _delete_snapshots(self, index: int) -> None:
         for node_id in self._mission.filter_disk_owners(self._local_ids):
-            (path := self._get_snapshot_path(index, node_id)).unlink(missing_ok=True)
-            get_archive_path(path).unlink(missing_ok=True)
+            snapshot_path = self._get_snapshot_path(index, node_id)
+            for path in snapshot_path, *list_node_files(snapshot_path):
+                path.unlink(missing_ok=True)
 
     def _get_snapshot_path(self, index: int, node_id: int) -> Path:
         return self._mission.directory.path / f"snapshot-{index}-{node_id}.sqlite"

@@ -5,14 +5,16 @@ from typing import Final
 
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.runtime.flight_log import read_legs
-from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.world.world import World
 
 _MAX_ENTRANCE_DISTANCE_M: Final = 3.0
 
 
-def has_landed_at_entrance(mission: Mission, node_id: int, t: float) -> bool:
-    world = mission.world
-    legs = read_legs(world, mission.directory, node_id, mission.names[node_id])
+def has_landed_at_entrance(
+    world: World, directory: RunDirectory, node_id: int, name: str, t: float
+) -> bool:
+    legs = read_legs(world, directory, node_id, name)
     motion = legs[-1] if legs else world.flight_plan.flights[node_id]
     distance_m = min(math.dist(motion.get_position(t), entrance) for entrance in world.entrances)
     return motion.get_phase(t) is FlightPhase.LANDED and distance_m <= _MAX_ENTRANCE_DISTANCE_M

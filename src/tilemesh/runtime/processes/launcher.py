@@ -28,6 +28,7 @@ from tilemesh.runtime.processes.process_tools import fork_process, raise_open_fi
 from tilemesh.runtime.processes.supervisor import Peers, Supervisor
 from tilemesh.runtime.processes.warm_up import warm_kernels
 from tilemesh.runtime.records import EndReason, RunRecord, Telemetry
+from tilemesh.runtime.sorties import fly_sorties
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
@@ -40,12 +41,15 @@ def launch(
     world: World, output_directory: str | Path, options: RunOptions = DEFAULT_OPTIONS
 ) -> RunRecord:
     """Fly the mission of `world` as processes on this host, and write its run directory."""
-    plan = world.create_mission_plan(secrets.token_bytes(32))
-    mission = Mission(world, plan, output_directory, options)
-    mission.create_directory()
+    return fly_sorties(world, output_directory, options, secrets.token_bytes(32), _fly_mission)
+
+
+def _fly_mission(mission: Mission) -> RunRecord:
+    """The supervisor stores the record of a single sortie, even if this process is killed."""
     raise_open_file_limit()
     sockets = {node_id: bind_socket(("127.0.0.1", 0)) for node_id in mission.node_ids}
-    return run_nodes(mission, sockets, None, mission.directory.path / "run.json")
+    record_path = None if mission.scenario.sorties else mission.directory.path / "run.json"
+    return run_nodes(mission, sockets, None, record_path)
 
 
 def bind_socket(address: Address) -> socket.socket:
@@ -61,7 +65,10 @@ def bind_socket(address: Address) -> socket.socket:
 
 
 def run_nodes(
-    mission: Mission, sockets: Mapping[int, socket.socket], peers: Peers | None, record_path: Path
+    mission: Mission,
+    sockets: Mapping[int, socket.socket],
+    peers: Peers | None,
+    record_path: Path | None,
 ) -> RunRecord:
     """Run this host's nodes until the mission ends. Takes ownership of the sockets."""
     warm_kernels(mission)
@@ -73,7 +80,8 @@ def run_nodes(
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         connection.close()
         record = Supervisor(mission, sockets, peers, clock, supervisor_connection).run()
-        write_json(find_unused_result_path(record_path), record)
+        if record_path:
+            write_json(find_unused_result_path(record_path), record)
         with contextlib.suppress(ConnectionError):
             supervisor_connection.send(record)
 

@@ -106,7 +106,8 @@ class Supervisor:
         self._peak_pss_bytes = 0
         self._restart_budgets = Counter(dict.fromkeys(sockets, _MAX_RESTART_COUNT if peers else 0))
         self._end_reason: EndReason | None = None
-        self._now = self._host_stall_s = 0.0
+        self._now, self._host_stall_s = mission.start_s, 0.0
+        shared_time.set_time(self._now)
 
     def run(self) -> RunRecord:
         signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGCONT})  # It then stays pending.
@@ -129,7 +130,7 @@ class Supervisor:
             has_mission_ended = self._shared_air is None or end_reason != "interrupted"
             self._stop_children(has_mission_ended)
             if has_mission_ended:
-                self._control.injector.close()
+                self._control.close()
         self._control.add_telemetry(self._tail.read_latest())
         mean_share, worst_share = self._measure_stalls()
         if mean_share > MAX_STALL_SHARE or worst_share > MAX_NODE_STALL_SHARE:
@@ -200,7 +201,7 @@ class Supervisor:
                 self.start_node(node_id)
         self._exchange.collect_reports(math.inf, self._should_stop)
         if self._shared_air is None:
-            self._clock.postpone(self._clock.get_lag(0.0))
+            self._clock.postpone(self._clock.get_lag(self._now))
         while (lag_s := self._clock.get_lag(0.0)) < 0 and not self._should_stop():
             self._exchange.advance_air(0.0)  # The hosts find each other meanwhile.
             time.sleep(min(-lag_s, self._mission.host_interval_s))
@@ -254,8 +255,10 @@ class Supervisor:
         stall_s = self._host_stall_s + (self._shared_air.stall_s if self._shared_air else 0.0)
         late_s = [self._exchange.get_late_time(node_id) for node_id in self._local_ids]
         return (
-            measure_stall_share(stall_s + sum(late_s) / len(late_s), self._now),
-            measure_stall_share(stall_s + max(late_s), self._now),
+            measure_stall_share(
+                stall_s + sum(late_s) / len(late_s), self._now - self._mission.start_s
+            ),
+            measure_stall_share(stall_s + max(late_s), self._now - self._mission.start_s),
         )
 
     def _should_stop(self) -> bool:

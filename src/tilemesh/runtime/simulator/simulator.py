@@ -33,6 +33,7 @@ from tilemesh.runtime.simulator.partition import (
     StartNode,
 )
 from tilemesh.runtime.simulator.worker import Worker
+from tilemesh.runtime.sorties import fly_sorties
 from tilemesh.world.radio.links import LinkFault
 from tilemesh.world.world import World
 
@@ -45,7 +46,17 @@ def simulate(
     world: World, output_directory: str | Path, options: RunOptions = DEFAULT_OPTIONS
 ) -> RunRecord:
     """Fly the mission of `world` in virtual time, and write its run directory."""
-    return Simulator(world, output_directory, options).run()
+    return fly_sorties(
+        world,
+        output_directory,
+        options,
+        _derive_key(world),
+        lambda mission: Simulator(world, output_directory, options, mission).fly_mission(),
+    )
+
+
+def _derive_key(world: World) -> bytes:
+    return hashlib.blake2s(f"simulation/{world.scenario.seed}".encode()).digest()
 
 
 def choose_worker_count(core_count: int, drone_count: int) -> int:
@@ -53,11 +64,19 @@ def choose_worker_count(core_count: int, drone_count: int) -> int:
 
 
 class Simulator:
-    def __init__(self, world: World, output_directory: str | Path, options: RunOptions) -> None:
-        key = hashlib.blake2s(f"simulation/{world.scenario.seed}".encode()).digest()
-        self.mission = Mission(world, world.create_mission_plan(key), output_directory, options)
+    def __init__(
+        self,
+        world: World,
+        output_directory: str | Path,
+        options: RunOptions,
+        mission: Mission | None = None,
+    ) -> None:
+        """`mission` is one sortie of `world`; by default the first."""
+        self.mission = mission or Mission(
+            world, world.create_mission_plan(_derive_key(world)), output_directory, options
+        )
         self.control = MissionControl(self.mission, self, self.mission.node_ids)
-        self.now = 0.0
+        self.now = self.mission.start_s
         self._local = Partition(self.create_host)
         """This process's nodes. Each worker has its own copy."""
         self.hosts = self._local.hosts
@@ -66,7 +85,8 @@ class Simulator:
         self._partitions: Sequence[Partition | Worker] = [self._local]
         self._partition_indices = [0] * len(self.mission.node_ids)
         self._boot_counts: Counter[int] = Counter()
-        self._interval_count = self._unreported_count = self._telemetry_count = 0
+        self._interval_count = self._unreported_count = 0
+        self._telemetry_count = int(self.now / TELEMETRY_INTERVAL_S * len(self.mission.node_ids))
         self._events: dict[int, list[RadioEvent]] = {}
         """What the transceivers hold for the next exchange."""
         self._batches: list[tuple[int, CommandBatch]] = []
@@ -76,7 +96,12 @@ class Simulator:
         self._powered_ids: set[int] = set()
 
     def run(self) -> RunRecord:
+        """Fly the first sortie alone."""
         self.mission.create_directory()
+        self.mission.directory.write_run(record := self.fly_mission())
+        return record
+
+    def fly_mission(self) -> RunRecord:
         raise_open_file_limit()
         start_wall_s = time.monotonic()
         end_reason: EndReason
@@ -96,11 +121,9 @@ class Simulator:
                 worker.disconnect()
             for partition in self._workers or self._partitions:
                 partition.close()
-            self.control.injector.close()
-        speed = self.now / (time.monotonic() - start_wall_s)
-        record = self.control.create_record("simulate", self.now, end_reason, speed, 1)
-        self.mission.directory.write_run(record)
-        return record
+            self.control.close()
+        speed = (self.now - self.mission.start_s) / (time.monotonic() - start_wall_s)
+        return self.control.create_record("simulate", self.now, end_reason, speed, 1)
 
     def create_host(self, node_id: int, seed: str) -> NodeHost:
         local = self._local
@@ -117,6 +140,8 @@ class Simulator:
     def start_node(self, node_id: int) -> None:
         self._boot_counts[node_id] += 1
         seed = f"{self.mission.scenario.seed}/{node_id}/{self._boot_counts[node_id]}"
+        if number := self.mission.plan.sortie.number:
+            seed += f"/sortie {number}"
         self._boot_seeds[node_id] = seed
         self._get_partition(node_id).send_request(StartNode(node_id, seed, self.now))
 
@@ -139,7 +164,9 @@ class Simulator:
         """Exchange with the transceivers, and then run all nodes and the air for one interval."""
         air, injector, start_s = self.mission.air, self.control.injector, self.now
         self._interval_count += 1
-        until_s = round(self._interval_count * self.mission.host_interval_s, 9)
+        until_s = round(
+            self.mission.start_s + self._interval_count * self.mission.host_interval_s, 9
+        )
         if injector.next_action_s <= start_s:
             self._apply_faults()
         if self._boot_seeds:
@@ -187,7 +214,8 @@ class Simulator:
                 self.run_interval()
             self._apply_faults()  # The monitor sees the faults due at tick_s.
             if options.speed is not None:
-                time.sleep(max(0, start_wall_s + tick_s / options.speed - time.monotonic()))
+                due_wall_s = start_wall_s + (tick_s - self.mission.start_s) / options.speed
+                time.sleep(max(0, due_wall_s - time.monotonic()))
             if options.monitor is not None and options.monitor(tick_s, self.control.latest):
                 return "stopped"
             if (end_reason := self.control.get_end_reason(tick_s)) is not None:

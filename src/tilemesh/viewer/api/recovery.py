@@ -15,6 +15,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
+from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.tablet_map import TabletMap
 
 router = APIRouter(tags=["recovery"])
@@ -48,8 +49,11 @@ class StalledRegion(ApiModel):
     is_approved: bool
 
 
-def list_shard_floors(tablet_map: TabletMap, shards: Collection[int]) -> list[int]:
-    tiles = np.flatnonzero(np.isin(tablet_map.layout.tile_shards, list(shards))).tolist()
+def list_shard_floors(
+    tablet_map: TabletMap, snapshot: Snapshot, shards: Collection[int]
+) -> list[int]:
+    tile_shards = tablet_map.select_layout(snapshot).tile_shards
+    tiles = np.flatnonzero(np.isin(tile_shards, list(shards))).tolist()
     layers = {tablet_map.grid.get_tile_index(tile)[2] for tile in tiles}
     return [floor.index for floor in tablet_map.floors if layers.intersection(floor.layers)]
 
@@ -62,18 +66,19 @@ def list_stalled_regions(
     grid, regions = tablet_map.grid, []
     if (status := snapshot.status) is None:
         return []
+    tile_shards = tablet_map.select_layout(snapshot).tile_shards
     stalls = {stall.shard: msgspec.structs.asdict(stall) for stall in status.stalls}
     if tablet_map.get_trust(snapshot).has_failing_disks:
-        for shard in set(tablet_map.layout.tile_shards) - stalls.keys():
+        for shard in set(tile_shards) - stalls.keys():
             since_s = status.shard_contact_s[shard] or status.t
             stalls[shard] = {"shard": shard, "since_s": since_s, "cause": "failing_disks"}
     for shard, stall in sorted(stalls.items()):
-        tiles = [t for t, owner in enumerate(tablet_map.layout.tile_shards) if owner == shard]
+        tiles = [t for t, owner in enumerate(tile_shards) if owner == shard]
         origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
         regions.append(
             StalledRegion(
                 tiles=tiles,
-                floors=list_shard_floors(tablet_map, [shard]),
+                floors=list_shard_floors(tablet_map, snapshot, [shard]),
                 minimum=origins.min(axis=0).tolist(),
                 maximum=(origins.max(axis=0) + grid.tile_size_m).tolist(),
                 is_approved=stall.get("recovery_id") in tablet_map.annotations.read_recovery_ids(),

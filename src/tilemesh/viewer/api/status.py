@@ -274,7 +274,9 @@ def get_status(
         ],
         unheard_drones=trust.roster.unheard_names,
         stalled_regions=list_stalled_regions(tablet_map, snapshot),
-        withheld_floors=list_shard_floors(tablet_map, status.withheld_shards if status else ()),
+        withheld_floors=list_shard_floors(
+            tablet_map, snapshot, status.withheld_shards if status else ()
+        ),
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
         may_lack_markers=marker_list.is_damaged or snapshot.may_lack_markers,

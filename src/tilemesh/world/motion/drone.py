@@ -29,7 +29,7 @@ class Capture(msgspec.Struct, frozen=True, array_like=True, tag="capture", gc=Fa
     def render_frame(self, world: World, node_id: int, noisy: bool = True) -> SensorFrame:
         pose = self.position, compute_rotation(self.yaw_rad)
         frame = world.render_frame_at(node_id, self.frame_index, self.t, pose, noisy)
-        if noisy and world.scenario.sensor.has_drift:
+        if noisy and world.has_pose_errors:
             return apply_pose_error(frame, self.position_error_m, self.yaw_error_rad)
         return frame
 
@@ -51,7 +51,7 @@ class Drone:
         """`past_legs` are from before `boot_s`. `emit` gets the records of a steered drone."""
         self._world, self._node_id, self._emit = world, node_id, emit
         self._kinematics = Kinematics(world)
-        self._has_drift = world.scenario.sensor.has_drift
+        self._has_drift = world.has_pose_errors
         self._odometry = world.create_odometry(node_id)
         self._waypoint: tuple[Vector, float] | None = None
         self._frame_index, self._frame_s = 0, world.get_frame_time(node_id, 0)

@@ -59,8 +59,11 @@ _COMMAND_WORDS: Final = _COMMAND.itemsize // 8
 
 
 class Air:
-    def __init__(self, radio: RadioSection, links: Links, duration_s: float) -> None:
-        self.now = 0.0
+    def __init__(
+        self, radio: RadioSection, links: Links, duration_s: float, start_s: float = 0.0
+    ) -> None:
+        """The kernels count time from `start_s`, and their tables cover `duration_s` from then."""
+        self.now = self._start_s = start_s
         self.links = links
         self._radio = radio
         count, byte_time_s = len(links.arrays.positions), 1 / radio.create_spec().bytes_per_s
@@ -101,7 +104,7 @@ class Air:
 
     def load_kernels(self) -> None:
         """Call this before any radio is on."""
-        physics.power_off(self._channel, 0, self.now)
+        physics.power_off(self._channel, 0, 0.0)
         self.advance(self.now)
         self.links.get_link(0, 1)
 
@@ -111,11 +114,11 @@ class Air:
             for array in channel.radios, channel.sender_bytes, channel.busy_s, *units[:3]:
                 array[node_id] = 0
         radio = channel.radios[node_id]
-        radio["is_on"], radio["listening_since_s"] = True, self.now
+        radio["is_on"], radio["listening_since_s"] = True, self.now - self._start_s
         radio["random_state"] = int.from_bytes(hashlib.blake2s(seed.encode()).digest()[:8])
 
     def power_off(self, node_id: int) -> None:
-        physics.power_off(self._channel, node_id, self.now)
+        physics.power_off(self._channel, node_id, self.now - self._start_s)
         self._commands.pop(node_id, None)
         for frame_id in filter(None, self._units.slots["frame_id"][node_id].tolist()):
             self._reported.append((self.now + self._retention_s, frame_id))
@@ -143,14 +146,16 @@ class Air:
         self._commands.clear()
         self.links.update(self.now)
         commands = np.array(words, np.int64).view(_COMMAND)
-        count = _run_interval(self._channel, self._units, commands, self.now, until_s)
+        count = _run_interval(
+            self._channel, self._units, commands, self.now - self._start_s, until_s - self._start_s
+        )
         self.now = until_s
         events: dict[int, list[RadioEvent]] = defaultdict(list)
         frames, reported = self._frames, self._reported
         for node_id, frame_id, outcome, t, *measurements in self._units.events[:count].tolist():
             send = frames[frame_id]
             if outcome == RECEPTION:
-                events[node_id].append(Reception(send.frame, t, measurements[1]))
+                events[node_id].append(Reception(send.frame, self._start_s + t, measurements[1]))
             else:
                 events[node_id].append(SendReport(send.token, _OUTCOMES[outcome], *measurements))
                 reported.append((until_s + self._retention_s, frame_id))

@@ -30,6 +30,17 @@ class Odometry:
         self._yaw_step_rad = random.spawn(1)[0].normal(0, yaw_sigma_rad)
         self._true_position: FloatArray | None = None
 
+    def add_placement_error(
+        self, entrance: ArrayLike, distance_m: float, angle_rad: float, random: np.random.Generator
+    ) -> None:
+        """Turn the estimate about `entrance`, and shift it horizontally, in drawn directions."""
+        bearing_rad = random.uniform(0, math.tau)
+        self.position_error_m = distance_m * np.array(
+            [math.cos(bearing_rad), math.sin(bearing_rad), 0]
+        )
+        self.yaw_error_rad = angle_rad * int(random.choice([-1, 1]))
+        self._true_position = np.array(entrance, dtype=np.float64)
+
     def advance_to(self, true_position: ArrayLike) -> None:
         """Add the error of one frame period that ends at `true_position`."""
         position = np.array(true_position, dtype=np.float64)

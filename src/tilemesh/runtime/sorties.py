@@ -1,0 +1,143 @@
+"""Flies a scenario's sorties one after another, into one run directory.
+
+No node runs between two sorties. Before a launch, each running tablet rebuilds the map from its own
+archives. One at the sortie's entrance loads that checkpoint onto the replicas, and the others learn
+only the plan, which has the checkpoint's digest.
+"""
+
+import sqlite3
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from functools import partial
+from pathlib import Path
+from typing import Final
+
+from msgspec.structs import replace
+
+from tilemesh.nodes.tablet.sortie_start import build_checkpoint, prepare_tablet
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import estimate_distance, get_station
+from tilemesh.replication.checkpoint.records import (
+    Origin,
+    TileCheckpoint,
+    compute_checkpoint_digest,
+)
+from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.runtime.disk import SqliteDisk, open_node_file
+from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.options import RunOptions
+from tilemesh.runtime.records import RunRecord
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.world import World
+
+_LOAD_BYTES_PER_S: Final = 1_000_000
+_MAX_FLASH_FRACTION: Final = 0.5
+_RECORD_OVERHEAD_BYTES: Final = 40
+
+
+def fly_sorties(
+    world: World,
+    output_directory: str | Path,
+    options: RunOptions,
+    key: bytes,
+    fly_mission: Callable[[Mission], RunRecord],
+) -> RunRecord:
+    """`fly_mission` runs the nodes of one sortie. This writes `run.json`."""
+    mission = Mission(world, world.create_mission_plan(key), output_directory, options)
+    mission.create_directory()
+    record = fly_mission(mission)
+    for number in range(1, len(world.launches)):
+        if record.end_reason in ("stopped", "interrupted"):
+            break
+        sortie_world = world.select_sortie(number)
+        mission = Mission(
+            sortie_world, sortie_world.create_mission_plan(key), output_directory, options
+        )
+        mission.destroyed_names = {n for f in record.faults if f.kind == "destroy" for n in f.nodes}
+        try:
+            _prepare_sortie(mission, world.launches[number - 1].idle_s)
+        except KeyboardInterrupt:
+            record = replace(record, end_reason="interrupted", valid=False)
+        except (OSError, sqlite3.Error) as error:
+            raise ScenarioError(f"cannot prepare sortie {number}: {error}") from error
+        else:
+            record = _join_records(record, fly_mission(mission))
+    mission.directory.write_run(record)
+    return record
+
+
+def _prepare_sortie(mission: Mission, idle_since_s: float) -> None:
+    plan, tablets = mission.plan, mission.scenario.all_tablets
+    start_times_s = {
+        node_id: tablet.start_s
+        for node_id, tablet in zip(plan.tablet_ids, tablets, strict=True)
+        if tablet.start_s < plan.sortie.start_s
+        and mission.names[node_id] not in mission.destroyed_names
+    }
+
+    def open_disk(node_id: int) -> closing[SqliteDisk]:
+        return closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=False))
+
+    rebuilt = {}
+    for node_id in start_times_s:
+        with open_disk(node_id) as disk:
+            rebuilt[node_id] = build_checkpoint(disk, plan)
+    candidates = [
+        [tile.checkpoint for tile in tiles]
+        for node_id, tiles in rebuilt.items()
+        if plan.get_start_position(node_id) == plan.entrance
+    ]
+    blank = [TileCheckpoint(Origin(tile)) for tile in range(plan.grid.tile_count)]
+    checkpoint = max(candidates, key=lambda c: sum(t.origin.version for t in c), default=blank)
+    digest = compute_checkpoint_digest(tile.origin for tile in checkpoint)
+    mission.plan = plan = replace(plan, sortie=replace(plan.sortie, checkpoint_digest=digest))
+    for node_id, tiles in rebuilt.items():
+        with open_disk(node_id) as disk:
+            prepare_tablet(disk, node_id, plan, tiles)
+    mission.directory.write_plan(plan)
+    mission.create_node_disks(plan.drone_ids)
+    load_bytes = _LOAD_BYTES_PER_S * (plan.sortie.start_s - idle_since_s) / plan.replica_count
+    max_bytes = min(load_bytes, _MAX_FLASH_FRACTION * plan.flash_bytes)
+    for node_id in plan.replica_ids:
+        _load_replica(mission.get_database_path(node_id), plan, node_id, checkpoint, max_bytes)
+
+
+def _load_replica(
+    path: Path, plan: MissionPlan, node_id: int, tiles: Sequence[TileCheckpoint], max_bytes: float
+) -> None:
+    """Unmapped tiles come first, and then the shards that the replica is most likely to hold."""
+    placement, station = plan_shards(plan), get_station(plan, node_id)
+    ranks = [
+        (node_id not in members, estimate_distance(plan, center, station), shard)
+        for shard, (members, center) in enumerate(
+            zip(placement.members, placement.centers, strict=True)
+        )
+    ]
+    open_file = partial(open_node_file, path)
+    file = CheckpointFile(open_file, plan.mission_id, plan.sortie.number, len(tiles))
+    for tile in sorted(
+        tiles, key=lambda t: (bool(t.snapshot), ranks[placement.tile_shards[t.origin.tile]])
+    ):
+        max_bytes -= _RECORD_OVERHEAD_BYTES + len(tile.snapshot)
+        if max_bytes >= 0 or not tile.snapshot:
+            file.write_tile(tile)
+
+
+def _join_records(earlier: RunRecord, later: RunRecord) -> RunRecord:
+    """`speed` and the stalls are those of the worst sortie."""
+    return replace(
+        later,
+        speed=min(earlier.speed, later.speed),
+        valid=earlier.valid and later.valid,
+        invalid_reasons=earlier.invalid_reasons + later.invalid_reasons,
+        violations=earlier.violations + later.violations,
+        process_count=max(earlier.process_count, later.process_count),
+        faults=earlier.faults + later.faults,
+        collisions=earlier.collisions + later.collisions,
+        shutdowns=earlier.shutdowns + later.shutdowns,
+        peak_pss_bytes=max(earlier.peak_pss_bytes, later.peak_pss_bytes),
+        mean_stall_share=max(earlier.mean_stall_share, later.mean_stall_share),
+        worst_stall_share=max(earlier.worst_stall_share, later.worst_stall_share),
+        station_checksum_m=earlier.station_checksum_m,
+    )

@@ -1,0 +1,145 @@
+"""Later sorties continue one map, also from a tablet whose archive is short."""
+
+import math
+import shutil
+
+import msgspec
+import pytest
+
+from testbed.missions.incidents import (
+    SORTIE_OVERRIDES,
+    list_sorties,
+    load_incident,
+    simulate_incident,
+)
+from testbed.viewer.clients import create_client
+from tilemesh.api import evaluate_mission, run_mission
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
+from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.runtime.archive_files import read_checkpoint
+from tilemesh.runtime.disk import open_node_file
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import read_tablet_views
+from tilemesh.world.motion.drone import Drone
+from tilemesh.world.world import build_world
+
+START_TIMES_S = 7200, 252_000
+KEYS = {
+    "duration_s": 259_200,
+    "tablets": [{"entrance": 1}],
+    "sorties": list_sorties(START_TIMES_S, (1, 0)),
+}
+FAULTS = [
+    {"at_s": 25, "kind": "out_of_range", "target": "tablet", "tablet": 1, "duration_s": 100},
+    {"at_s": 3600, "kind": "collapse"},
+    {"at_s": 7202, "kind": "wipe", "target": "replicas", "duration_s": 1},
+]
+"""Sortie 1 starts from the short archive of tablet 1, so tablet 0 must restore the rest."""
+
+
+@pytest.fixture(scope="module")
+def directory(tmp_path_factory):
+    path = tmp_path_factory.mktemp("sorties") / "run"
+    return simulate_incident(path, *SORTIE_OVERRIDES, "building.collapse=0", **KEYS, faults=FAULTS)
+
+
+def write_checkpoint(directory, plan, checkpoint):
+    for name in plan.list_names((*plan.tablet_ids, *plan.replica_ids)):
+        if (path := directory.get_database_path(name)).exists():
+            file = CheckpointFile(
+                lambda suffix, path=path: open_node_file(path, suffix),
+                plan.mission_id,
+                plan.sortie.number,
+                plan.grid.tile_count,
+            )
+            file.write_tile(checkpoint)
+
+
+def test_three_sorties_form_one_history(directory):
+    report = evaluate_mission(directory.path).report
+    assert (report.violations, report.acknowledged_lost, report.end_s) == ((), 0, 259_200)
+    assert [sortie.at_s for sortie in report.sorties] == [0, *START_TIMES_S]
+    assert [sortie.change_recall is not None for sortie in report.sorties] == [False, True, False]
+    assert len(list((directory.path / "trajectories").iterdir())) == 7 + 8 + 7
+
+
+def test_the_deltas_that_a_checkpoint_lacks_are_restored_once(directory):
+    result, plans = replay_run(directory.path), directory.read_plan().list_sorties()
+    assert result.mismatches == []
+    first, second, third = (
+        {row.delta for row in result.applied if get_epoch(row.version) == plan.sortie.first_epoch}
+        for plan in plans
+    )
+    assert 0 < len(first & second) < len(first)
+    assert third
+    assert third.isdisjoint(first | second)
+
+
+def test_a_wiped_replica_fetches_the_checkpoint(directory):
+    (name,) = directory.read_run().faults[2].nodes
+    shards = directory.read_final_telemetry(name)[-1].status["shards"]
+    assert shards
+    assert all(shard["applied_index"] == shard["commit_index"] > 0 for shard in shards.values())
+
+
+def test_a_tablet_starts_a_sortie_with_the_views_of_its_checkpoint(directory):
+    plan = directory.read_plan().list_sorties()[2]
+    digests = {
+        t: c.origin.digest for t, c in read_checkpoint(directory, plan).items() if c.snapshot
+    }
+    for name in "tablet", "tablet-1":
+        views = read_tablet_views(directory, name=name).views
+        assert {view.tile: view.digest for view in views if view.t == START_TIMES_S[1]} == digests
+
+
+def test_the_page_shows_each_sortie_with_its_own_drones(directory):
+    client = create_client(directory.path)
+    for plan in directory.read_plan().list_sorties():
+        status = client.get("/api/status", params={"at_s": plan.sortie.start_s + 50}).json()
+        names = {drone["name"] for drone in status["drones"]} | set(status["unheard_drones"])
+        assert names == set(plan.list_names(plan.drone_ids))
+
+
+@pytest.mark.parametrize("damage", ["invented", "blank"])
+def test_the_audit_finds_a_checkpoint_that_breaks_the_history(directory, tmp_path, damage):
+    directory = RunDirectory(shutil.copytree(directory.path, tmp_path / "run"))
+    plan = directory.read_plan().list_sorties()[2]
+    first, second, *_ = (c for c in read_checkpoint(directory, plan).values() if c.snapshot)
+    if damage == "invented":
+        write_checkpoint(directory, plan, msgspec.structs.replace(first, snapshot=second.snapshot))
+        expected = "from a state that no earlier log produces"
+    else:
+        write_checkpoint(directory, plan, TileCheckpoint(Origin(first.origin.tile)))
+        expected = "was acknowledged, but the last sortie lacks it"
+    assert any(expected in text for text in audit_run(directory.path).violations)
+
+
+def test_all_drones_of_a_sortie_have_its_placement_error():
+    sorties = [{**KEYS["sorties"][0], "placement_error_m": 0.5, "placement_error_deg": 5}]
+    scenario = load_incident(
+        *SORTIE_OVERRIDES, "sensor.pose_noise_m=0", **KEYS | {"sorties": sorties}
+    )
+    world, poses = build_world(scenario).select_sortie(1), set()
+    for node_id in 1, 8:
+        drone = Drone(world, node_id, boot_s=7200)
+        poses.add((drone.estimate_position(7210), drone.get_flight_state(7210).yaw_rad))
+    ((position, yaw_rad),) = poses
+    assert math.dist(position, world.entrances[1]) == pytest.approx(0.5)
+    assert abs(math.degrees(yaw_rad)) == pytest.approx(5)
+
+
+def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
+    keys = KEYS | {"sorties": KEYS["sorties"][:1]}
+    faults = [
+        {"at_s": 45, "kind": "crash", "target": "tablet", "tablet": 1, "duration_s": 5},
+        {"at_s": 3600, "kind": "destroy", "target": "tablet", "tablet": 0},
+    ]
+    scenario = load_incident(*SORTIE_OVERRIDES, **keys, faults=faults)
+    report = run_mission(scenario, tmp_path, mode="run", speed=10).report
+    assert (report.violations, report.acknowledged_lost, report.shutdown_count) == ((), 0, 15)
+    assert (report.process_count, report.tablets[0].final_recall) == (10, 0)
+    assert report.deltas.acknowledged > 100
+    assert report.final_recall == report.tablets[1].final_recall > 0.9
