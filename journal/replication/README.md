@@ -22,6 +22,7 @@ Consensus, placement, storage and recovery.
 | [one-recovery-path](decisions/one-recovery-path.md) | One path for the operator's recovery |
 | [redo-log](decisions/redo-log.md) | A redo log beside the database replaces parity and page salvage |
 | [withheld-acknowledgements](decisions/withheld-acknowledgements.md) | Commit at once, and acknowledge only after the spread or a tablet's archive |
+| [failover-rounds](decisions/failover-rounds.md) | Give up a needed member sooner; the quorum rounds still bound a failover |
 | [two-old-disks](decisions/two-old-disks.md) | A quorum allows for two old disks while a replica is silent |
 
 ## Bugs

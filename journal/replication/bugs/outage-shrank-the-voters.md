@@ -71,7 +71,7 @@ An independent check found compound seed 9770002 stalled, in the previous releas
 and the next loss fell into that window. A reserve counted as returned if it had ever replied and was not suspected just then, and the suspicion can lapse without a message.
 The first guess, that an outdated target still named it, changed nothing alone. A reserve now needs a reply that is later than its removal.
 
-Seeds 9770007, 9770012 and 9770037 still stall: a shard took over 20 s to drop a silent voter, and the next fault came first. That is the limit above, which the search's
+Seeds 9770007, 9770012 and 9770037 stalled [until three replicas dropped voters sooner](../decisions/failover-rounds.md#changes): a shard took over 20 s to drop a silent voter, and the next fault came first. That is the limit above, which the search's
 shortest gap of 20 s does not allow for.
 
 ## Cost

@@ -64,4 +64,7 @@ Syncing only the redo log would save an fsync. It was rejected, since the newest
 **What stays.** Damage to the same entry in both files. A hole in the redo log together with damage to the checkpoint, or to the first page of a database that was upgraded
 from an earlier release, whose tables begin on other pages. A database of an earlier release has no redo log until its first start, and gives only the rows that SQLite can reach.
 
+The rows' checksums still omit the owner, so a page from another node's database passes them. Every reader would have to know the owner before its first row, also where both owner records are
+damaged, and upgraded databases would keep their old checksums. Untried: compare each log row with its redo frame at the start, which needs no new format.
+
 **Tests.** `tests/replication/test_redo_log.py`, `test_file_damage.py` and `test_disk_repair.py`.
