@@ -1,6 +1,7 @@
 VENV := .venv
 BIN := $(VENV)/bin
 LOWEST := $(VENV)/lowest
+TAKY := $(VENV)/taky
 INSTALLED := $(VENV)/.installed
 
 .PHONY: run test lint pytest test-lowest lock
@@ -19,7 +20,7 @@ lint: $(INSTALLED)
 
 # The kernels are compiled first, since every worker would otherwise compile them all. The workers
 # already fill the cores, so each gets only two for a mission of its own.
-pytest: $(INSTALLED)
+pytest: $(INSTALLED) $(TAKY)/bin/taky
 	$(BIN)/python -c 'from tilemesh.evaluation import precompilation as p; p.precompile_kernels()'
 	TILEMESH_WORKERS=2 $(BIN)/pytest --numprocesses logical --maxprocesses 32 --dist worksteal --durations 15
 
@@ -36,6 +37,11 @@ test-lowest: $(INSTALLED)
 	done
 	$(LOWEST)/bin/tilemesh inspect demo --set building.kind=mesh \
 		--set building.path=$(abspath $(LOWEST))/map.glb --output $(LOWEST)/inspection.png
+
+# The tests' TAK server has its own environment: with its lxml, pycollada would parse differently.
+$(TAKY)/bin/taky: | $(INSTALLED)
+	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(TAKY)
+	$(BIN)/uv pip install --quiet --python $(TAKY)/bin/python taky==0.10 'setuptools<81'
 
 lock: $(INSTALLED)
 	$(BIN)/uv pip compile pyproject.toml --extra dev --universal --python-version 3.11 \

@@ -14,6 +14,7 @@ A trial as a rescue team found that nothing reached the command post: no export 
 | An unknown height | None is written | A default of 0 would look like a measurement |
 | Outlines of areas | The exact union of pixel runs, by Shapely | Contours cut corners, so white floor would reach into a hole's pixel |
 | GeoTIFF | Pillow, with three tags | Rasterio is 107 MB for the same file. It serves the tests as the independent reader |
+| Cursor-on-Target | A command of its own that reads the HTTP API | An option of the viewer would have to pass through five commands and the hardware API, and a slow server could delay the page. One socket needs no further library |
 | A turned plan | Resampled to north up, at twice the resolution | At the same resolution, nearest sampling can skip a pixel, and so a hole |
 
 The tests compare with geodesics from `pyproj.Geod`, which shares no formula with the topocentric frame. At four sites in both hemispheres, LAS points agree within 3 mm. For 200 random sites
@@ -27,4 +28,4 @@ and headings, two exact points give positions within 1 cm at 420 m.
 
 ## Not done
 
-A later sortie's plan keeps the scenario's `[site]`; only the register has the operator's. Findings, a route that the operator has chosen, and live Cursor-on-Target are not exported.
+A later sortie's plan keeps the scenario's `[site]`; only the register has the operator's. Findings, and a route that the operator has chosen, are not exported.

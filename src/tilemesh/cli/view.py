@@ -1,4 +1,4 @@
-"""`tilemesh export`, `tilemesh render` and `tilemesh view`."""
+"""`tilemesh export`, `render`, `view` and `tak`."""
 
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -90,6 +90,26 @@ def view_run(
         endpoint = create_endpoint(host, port)
         message = f"Open {endpoint.url} (Ctrl-C ends)"
         serve_run(run_directory, endpoint, lambda: typer.echo(message), tablet)
+
+
+def forward_to_tak(
+    tablet_url: Annotated[str, typer.Argument(metavar="URL", help="The tablet's page.")],
+    server: Annotated[
+        str, typer.Option(metavar="URL", help="tcp://HOST[:8087] or tls://HOST[:8089].")
+    ],
+    certificate: Annotated[
+        Path | None,
+        typer.Option(exists=True, metavar="PEM", help="The client's certificate and key."),
+    ] = None,
+    ca: Annotated[
+        Path | None, typer.Option(exists=True, metavar="PEM", help="The server's authority.")
+    ] = None,
+) -> None:
+    """Send a tablet's markers and drones to a TAK server, until Ctrl-C."""
+    from tilemesh.viewer.tak.bridge import TabletReader, TakConnection, run_bridge
+
+    with _report_bad_input(), suppress(KeyboardInterrupt):
+        run_bridge(TabletReader(tablet_url), TakConnection(server, certificate, ca))
 
 
 @contextmanager

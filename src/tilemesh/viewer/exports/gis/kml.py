@@ -2,7 +2,6 @@
 ellipsoidal heights."""
 
 import html
-import re
 from pathlib import Path
 from typing import Final
 from xml.etree.ElementTree import Element, ElementTree, SubElement
@@ -11,10 +10,10 @@ import shapely
 
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.gis.features import Feature, convert_to_wgs84, list_layers
+from tilemesh.viewer.exports.xml_text import replace_non_xml_characters
 from tilemesh.viewer.georeference import Georeference
 
 _NAMESPACE: Final = "http://www.opengis.net/kml/2.2"
-_NON_XML_CHARACTERS: Final = re.compile("[\x00-\x08\x0b\x0c\x0e-\x1f\ufffe\uffff]")
 
 
 def write_kml(content: ExportContent, path: Path) -> None:
@@ -32,7 +31,7 @@ def write_kml(content: ExportContent, path: Path) -> None:
 
 
 def _add_text(parent: Element, tag: str, text: str) -> None:
-    SubElement(parent, tag).text = _NON_XML_CHARACTERS.sub("\ufffd", text)
+    SubElement(parent, tag).text = replace_non_xml_characters(text)
 
 
 def _add_header(parent: Element, name: str, is_visible: bool, lines: list[str]) -> None:

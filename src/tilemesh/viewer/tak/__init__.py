@@ -1,0 +1,1 @@
+"""Forwards a tablet's markers and drones to a TAK server. See docs/coordinates.md."""

@@ -1,0 +1,146 @@
+"""Polls a tablet's HTTP API, and keeps a TAK server's copy of its markers and drones current."""
+
+import http.client
+import logging
+import socket
+import ssl
+import time
+import urllib.parse
+import urllib.request
+from contextlib import suppress
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Final, NoReturn, TypeVar
+
+import msgspec
+
+from tilemesh.viewer.api.annotations import PARTIAL_HEADER
+from tilemesh.viewer.georeference import Georeference
+from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.tak import events
+
+_POLL_INTERVAL_S: Final = 2.0
+_TIMEOUT_S: Final = 10.0
+_REFRESH_FRACTION: Final = 0.25
+"""Of its lifetime, after which an unchanged item is sent again."""
+_DEFAULT_PORTS: Final = {"tcp": 8087, "tls": 8089}
+_logger = logging.getLogger(__name__)
+
+_T = TypeVar("_T")
+
+
+class _Site(msgspec.Struct):
+    georeference: Georeference | None
+
+
+class _Status(msgspec.Struct):
+    mission_id: str
+    has_ended: bool
+    drones: list[events.Drone]
+
+
+class TabletReader:
+    def __init__(self, url: str) -> None:
+        """`url` is the page's, with its token if it has one."""
+        parts = urllib.parse.urlsplit(url)
+        if parts.scheme != "http" or not parts.hostname:
+            raise ValueError("the tablet's URL must be the one that it printed, from http:// on")
+        self._api_url = f"http://{parts.netloc}/api"
+        token = urllib.parse.parse_qs(parts.query).get("token", [""])[0]
+        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        self._opener.addheaders = [("Authorization", f"Bearer {token}")]
+
+    def read_items(self) -> tuple[list[events.Item], bool]:
+        """Return the items, and whether markers may be missing from them."""
+        site = self._fetch("site", _Site)[0].georeference
+        if site is None:
+            raise ValueError("the map has no coordinates yet; see docs/coordinates.md")
+        status = self._fetch("status?accepts_rollback=true", _Status)[0]
+        markers, is_partial = self._fetch("markers", list[Marker])
+        prefix, drones = f"tilemesh-{status.mission_id}", [] if status.has_ended else status.drones
+        items = [
+            *events.iterate_marker_items(prefix, site, markers),
+            *events.iterate_drone_items(prefix, site, drones),
+        ]
+        return items, is_partial
+
+    def _fetch(self, path: str, answer_type: type[_T]) -> tuple[_T, bool]:
+        with self._opener.open(f"{self._api_url}/{path}", timeout=_TIMEOUT_S) as response:
+            answer = msgspec.json.decode(response.read(), type=answer_type)
+            return answer, response.headers.get(PARTIAL_HEADER) == "true"
+
+
+class TakConnection:
+    def __init__(self, url: str, certificate_path: Path | None, ca_path: Path | None) -> None:
+        parts = urllib.parse.urlsplit(url)
+        if parts.scheme not in _DEFAULT_PORTS or not parts.hostname:
+            raise ValueError(
+                f"the server must be tcp://HOST[:PORT] or tls://HOST[:PORT], not {url}"
+            )
+        if parts.scheme == "tcp" and (certificate_path or ca_path):
+            raise ValueError("a certificate needs a server that starts with tls://")
+        self._address = parts.hostname, parts.port or _DEFAULT_PORTS[parts.scheme]
+        self._context = (
+            ssl.create_default_context(cafile=ca_path) if parts.scheme == "tls" else None
+        )
+        if self._context and certificate_path:
+            self._context.load_cert_chain(certificate_path)
+        self._socket: socket.socket | None = None
+        self._sent: dict[str, tuple[events.Item, float]] = {}
+        """By uid, with the monotonic time at which the item is due again."""
+
+    def close(self) -> None:
+        if self._socket:
+            self._socket.close()
+        self._socket = None
+        self._sent = {uid: (item, 0.0) for uid, (item, _) in self._sent.items()}
+
+    def send_items(self, items: list[events.Item], is_partial: bool) -> None:
+        """Send what is new or due, and remove what is gone, unless `is_partial`."""
+        connection, now, now_s = self._connect(), datetime.now(UTC), time.monotonic()
+        for item in items:
+            previous, due_s = self._sent.get(item.uid, (None, 0.0))
+            if item != previous or now_s >= due_s:
+                connection.sendall(events.encode_item(item, now))
+                self._sent[item.uid] = item, now_s + _REFRESH_FRACTION * item.lifetime_s
+        for uid in () if is_partial else self._sent.keys() - {item.uid for item in items}:
+            connection.sendall(events.encode_removal(self._sent[uid][0], now))
+            del self._sent[uid]
+
+    def _connect(self) -> socket.socket:
+        """Discard the other clients' events, which would otherwise fill the server's buffer."""
+        if self._socket is None:
+            self._socket = socket.create_connection(self._address, _TIMEOUT_S)
+            if self._context:
+                self._socket = self._context.wrap_socket(
+                    self._socket, server_hostname=self._address[0]
+                )
+        self._socket.setblocking(False)
+        with suppress(BlockingIOError, ssl.SSLWantReadError):
+            while self._socket.recv(1 << 16):
+                pass
+            raise ConnectionError("it has closed the connection")
+        self._socket.settimeout(_TIMEOUT_S)
+        return self._socket
+
+
+def forward_items(reader: TabletReader, connection: TakConnection) -> str:
+    """Run one round, and return a description of its outcome."""
+    try:
+        items, is_partial = reader.read_items()
+    except (OSError, ValueError, http.client.HTTPException, msgspec.DecodeError) as error:
+        return f"Waiting for the tablet: {error}"
+    try:
+        connection.send_items(items, is_partial)
+    except OSError as error:
+        connection.close()
+        return f"Waiting for the TAK server: {error}"
+    return "Sending markers and drones to the TAK server"
+
+
+def run_bridge(reader: TabletReader, connection: TakConnection) -> NoReturn:
+    previous_outcome = None
+    while True:
+        if (outcome := forward_items(reader, connection)) != previous_outcome:
+            _logger.warning("%s", previous_outcome := outcome)
+        time.sleep(_POLL_INTERVAL_S)
