@@ -119,7 +119,7 @@ class Node:
         self.swarm.broadcasts.append((self.node_id, payload, receivers))
         return True
 
-    def send_message(self, now, destination, message, traffic_class=None, key=None):
+    def send_message(self, now, destination, message, traffic_class=None, **options):
         self.swarm.messages.append((self.node_id, destination, message))
         self.swarm.message_sizes.append(len(encode_message(message)))
         return True

@@ -98,6 +98,7 @@ class Workload:
         sent_bytes = sum(host.sent_bytes for host in testbed.hosts.values())
         testbed.run_for(duration_s)
         hosts, count = list(testbed.hosts.values()), testbed.sum_radio_counter
+        kinds = testbed.air.count_air_bytes()
         sources = self.delivered_bytes.keys() & testbed.scout_ids and testbed.scout_ids
         shares = np.array([self.delivered_bytes[n] for n in sources or self.delivered_bytes], float)
         return {
@@ -108,6 +109,7 @@ class Workload:
             "delta_p99_s": self._compute_p99(TrafficClass.DELTA),
             "collided_%": 100 * count("frames_collided") / count("frames_sent"),
             "missed_%": 100 * count("frames_missed") / count("frames_sent"),
+            **{f"{kind}_%": 100 * value / sum(kinds.values()) for kind, value in kinds.items()},
             "link_failures": testbed.sum_counter("link_failures"),
             "drops": sum(sum(host.mesh.get_status()["drops"].values()) for host in hosts),
             "peak_kB": max(host.peak_memory_bytes for host in hosts[1:]) / 1000,

@@ -40,6 +40,18 @@ def test_forged_acknowledgements_drop_and_duplicate_no_message(size, radio):
     assert testbed.get_mesh(1).get_memory_bytes() == idle_bytes
 
 
+@pytest.mark.parametrize(("is_expendable", "expected_count"), [(False, 5), (True, 0)])
+def test_only_an_expendable_message_needs_no_confirmation(is_expendable, expected_count):
+    testbed = create_pair(loss=0)
+    testbed.run_for(5)
+    frame_count = testbed.sum_counter("control_frames")
+    for _ in range(5):
+        testbed.send(1, 0, b"position", TrafficClass.CONTROL, is_expendable=is_expendable)
+        testbed.run_for(5)
+    assert list_payloads(testbed, 0) == [b"position"] * 5
+    assert testbed.sum_counter("control_frames") - frame_count == expected_count
+
+
 def test_forged_rejection_after_a_forged_acknowledgement_drops_no_message(radio):
     testbed = create_pair(**radio)
     outcomes = iter([SendOutcome.DELIVERED, SendOutcome.REJECTED])

@@ -227,6 +227,14 @@ def test_a_broadcast_reaches_every_node_in_range_once(radio):
         testbed.call_mesh(1, Mesh.broadcast, payload + b"x")
 
 
+def test_a_broadcast_for_scouts_is_sent_on_their_channel_only():
+    testbed = MeshTestbed(list_chain_positions(4), 3, loss=0, shared_channel=True, channels=16)
+    testbed.run_for(10)
+    assert testbed.call_mesh(4, Mesh.broadcast, b"swath", testbed.scout_ids)
+    testbed.run_for(1)
+    assert set(testbed.deliveries) == {5, 6}
+
+
 @pytest.mark.parametrize("warm_up_s", [5, 30])
 def test_a_restarted_relay_carries_traffic_again_within_two_seconds(warm_up_s, radio):
     testbed = MeshTestbed(list_chain_positions(3), **radio)

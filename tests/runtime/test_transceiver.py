@@ -21,6 +21,7 @@ from tilemesh.protocol.radio import (
 from tilemesh.scenario.schema import RadioSection
 from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.links import Links
+from tilemesh.world.radio.transceiver.state import ACK_BYTES, PROBE_BYTES, SHORT_ACK_BYTES
 
 STEP_S = 0.0002
 """No longer than any frame, so that a trace sees each one."""
@@ -168,6 +169,21 @@ def test_a_session_starts_after_a_retune_and_a_turnaround():
     assert min(gaps_s) > 0.0004 - 1e-9
 
 
+def test_a_lost_acknowledgement_in_a_session_costs_a_query_and_no_frame():
+    traced = TracedAir(0, 5, channels=16)
+    traced.send_frame(0, 1)
+    while not traced.list_events(1, Reception):
+        traced.events[1] += traced.air.advance(traced.air.now + STEP_S).get(1, [])
+    traced.links.arrays.overrides[1, 0] = 2  # Every frame is lost, but its carrier is sensed.
+    assert not traced.air.advance(traced.air.now + 0.002)
+    traced.links.arrays.overrides[1, 0] = 0
+    traced.run_intervals(2)
+    assert traced.count_outcomes(0) == {SendOutcome.DELIVERED: 1}
+    byte_counts = traced.air.count_air_bytes()
+    assert byte_counts["retry"] == 0
+    assert byte_counts["probe"] >= 2 * (PROBE_BYTES + 16)
+
+
 @pytest.mark.parametrize("node_id", [0, 1])
 def test_transceiver_in_a_session_cannot_tell_why_its_peer_is_silent(node_id):
     """Node 0 sends to node 1, and node 2 sends to `node_id` as soon as the peer falls silent."""
@@ -226,7 +242,7 @@ def test_transceiver_acknowledges_only_what_it_has_room_for_and_forwards_nothing
     reports = traced.list_events(1, SendReport) + traced.list_events(2, SendReport)
     assert (len(held), len(reports)) == (QUEUE_FRAMES, 2 * QUEUE_FRAMES)
     assert set() < {r.token for r in reports if r.outcome == SendOutcome.DELIVERED} <= held
-    assert {signal[3] for signal in traced.list_signals(0)} == {6}
+    assert {signal[3] for signal in traced.list_signals(0)} <= {SHORT_ACK_BYTES, ACK_BYTES}
     assert not traced.list_events(1, Reception) + traced.list_events(2, Reception)
 
 

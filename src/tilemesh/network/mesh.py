@@ -114,14 +114,17 @@ class Mesh:
         *,
         key: Hashable | None = None,
         priority: int = 0,
+        is_expendable: bool = False,
     ) -> bool:
         """Queue a message. Return False if the queue is full or `destination` has no route now.
 
         The message replaces one with the same `destination` and `key` that has not been started.
-        A higher `priority` goes first within `traffic_class` at every hop.
+        A higher `priority` goes first within `traffic_class` at every hop. A periodic report
+        `is_expendable`: it saves the confirmations, and a forged link acknowledgement can drop it.
         """
         self._check_message(destination, payload, priority)
         packet = Packet(self._node_id, destination, traffic_class, payload, now, priority, key=key)
+        packet.is_expendable = is_expendable
         previous = None if key is None else self._buffer.find_packet(destination, key)
         if previous is None or previous.is_started or previous in self._waiting_packets:
             is_queued = self._admit_packet(now, packet) and self._route_packet(now, packet)
@@ -139,13 +142,16 @@ class Mesh:
         ]
         return all(results)
 
-    def broadcast(self, now: float, payload: bytes) -> bool:
-        """Send one unacknowledged frame to every node in range. Return False if too many wait."""
+    def broadcast(self, now: float, payload: bytes, receivers: Iterable[int] | None = None) -> bool:
+        """Send one unacknowledged frame to every node in range. Return False if too many wait.
+
+        With `receivers`, it is sent only on their channels.
+        """
         if len(payload) > self.max_broadcast_bytes:
             raise ValueError(
                 f"payload has {len(payload)} bytes; the limit is {self.max_broadcast_bytes}"
             )
-        return self._advertiser.broadcast(now, payload)
+        return self._advertiser.broadcast(now, payload, receivers)
 
     @property
     def max_broadcast_bytes(self) -> int:

@@ -1,7 +1,7 @@
 """Packets: a message with the envelope that takes it across the mesh.
 
     packet  = flags [source [gateway] cost] [destination [gateway] age bound] [detours] payload
-    flags   = has_source, unused, 2-bit kind, has_detours, has_destination, 2-bit priority
+    flags   = has_source, is_expendable, 2-bit kind, has_detours, has_destination, 2-bit priority
     detours = count, then that many node ids
 
 The source and the destination are omitted where they are the ends of the link. The high bit of a
@@ -36,6 +36,7 @@ NO_NODE: Final = -1
 
 _AGE_UNIT_S: Final = 0.125
 _HAS_SOURCE: Final = 0x80
+_IS_EXPENDABLE: Final = 0x40
 _HAS_DESTINATION: Final = 0x04
 _HAS_DETOURS: Final = 0x08
 _KIND_SHIFT: Final = 4
@@ -76,6 +77,8 @@ class Packet:
     detours: tuple[int, ...] = ()
     """The relays that could not lower the bound, and to which this packet does not return."""
     key: Hashable | None = None
+    is_expendable: bool = False
+    """A newer one follows anyway, so a link acknowledgement suffices."""
     upstream: int = NO_NODE
     """The neighbour from which a relayed packet arrived."""
     queued_at: float = 0.0
@@ -93,6 +96,7 @@ class Packet:
 
 def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> bytes:
     flags, header = packet.kind << _KIND_SHIFT | packet.priority, b""
+    flags |= _IS_EXPENDABLE * packet.is_expendable
     if packet.source != sender:
         flags |= _HAS_SOURCE
         header += _encode_address(packet.source, packet.source_gateway, sender)
@@ -116,6 +120,7 @@ def decode_packet(
     try:
         kind = _KINDS[data[0] >> _KIND_SHIFT & 3]
         packet = Packet(sender, recipient, traffic_class, b"", now, data[0] & 3, kind)
+        packet.is_expendable = bool(data[0] & _IS_EXPENDABLE)
         if sender in context.scout_ids:
             packet.source_gateway = recipient
         is_routed = data[0] & (_HAS_SOURCE | _HAS_DESTINATION)

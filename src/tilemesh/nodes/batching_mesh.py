@@ -35,6 +35,7 @@ class _Batch:
     payloads: dict[Hashable, bytes] = field(default_factory=dict)
     """By key."""
     deadline_s: float = math.inf
+    is_expendable: bool = True
 
 
 class BatchingMesh(Mesh):
@@ -57,16 +58,26 @@ class BatchingMesh(Mesh):
         *,
         key: Hashable | None = None,
         priority: int = 0,
+        is_expendable: bool = False,
     ) -> bool:
         """Batch a scout's messages that have a `key`. If the mesh refuses a batch, it is lost."""
         self._charge_operations(_OPERATIONS_PER_BYTE * len(payload))
         scout_ids = self._plan.scout_ids
         if key is None or not (self._node_id in scout_ids or destination in scout_ids):
             data = self._codec.encode_batch([payload])
-            return super().send(now, destination, data, traffic_class, key=key, priority=priority)
+            return super().send(
+                now,
+                destination,
+                data,
+                traffic_class,
+                key=key,
+                priority=priority,
+                is_expendable=is_expendable,
+            )
         flow = _Flow(destination, traffic_class, priority)
         batch = self._batches.setdefault(flow, _Batch())
         batch.payloads[key], batch.deadline_s = payload, now + _LINGER_S
+        batch.is_expendable &= is_expendable
         payloads = batch.payloads.values()
         if len(payloads) == MAX_BATCH_MESSAGE_COUNT or sum(map(len, payloads)) >= _FULL_BATCH_BYTES:
             self._send_batch(now, flow)
@@ -116,9 +127,18 @@ class BatchingMesh(Mesh):
     def _send_batch(self, now: float, flow: _Flow) -> None:
         """The packet replaces a queued one that has the same message keys."""
         destination, traffic_class, priority = flow
-        payloads, is_queued = self._batches.pop(flow).payloads, super().is_queued
+        batch, is_queued = self._batches.pop(flow), super().is_queued
+        payloads = batch.payloads
         data, packet_key = self._codec.encode_batch(payloads.values()), tuple(payloads)
-        super().send(now, destination, data, traffic_class, key=packet_key, priority=priority)
+        super().send(
+            now,
+            destination,
+            data,
+            traffic_class,
+            key=packet_key,
+            priority=priority,
+            is_expendable=batch.is_expendable,
+        )
         packet_keys = self._packet_keys | {(destination, key): packet_key for key in payloads}
         self._packet_keys = {k: value for k, value in packet_keys.items() if is_queued(k[0], value)}
 

@@ -87,10 +87,19 @@ class NodeContext:
         *,
         key: Hashable | None = None,
         priority: int = 0,
+        is_expendable: bool = False,
     ) -> bool:
         """Queue `message`; return False if the mesh has no room for it."""
         payload = encode_message(message)
-        return self.mesh.send(now, destination, payload, traffic_class, key=key, priority=priority)
+        return self.mesh.send(
+            now,
+            destination,
+            payload,
+            traffic_class,
+            key=key,
+            priority=priority,
+            is_expendable=is_expendable,
+        )
 
 
 class MeshNode(ABC):

@@ -152,7 +152,9 @@ class PositionReporter:
         min_interval_s = _TICK_S if self._proof_count else 0.6 * _SCOUT_INTERVAL_S
         if gateway is not None and now - self._state_sent_at >= min_interval_s:
             state = self._read_state(now)
-            self._context.send_message(now, gateway, state, TrafficClass.CONTROL, key="state")
+            self._context.send_message(
+                now, gateway, state, TrafficClass.CONTROL, key="state", is_expendable=True
+            )
             self._check_route(now)
             self._state_sent_at, self._proof_count = now, max(0, self._proof_count - 1)
             self.deadline_s = now + (_TICK_S if self._proof_count else _SCOUT_INTERVAL_S)
@@ -204,7 +206,12 @@ class PositionReporter:
             )
             batch = PositionBatch(reports, tree.tablet_id)
             self._context.send_message(
-                now, uplink.node_id, batch, TrafficClass.CONTROL, priority=MAX_PRIORITY
+                now,
+                uplink.node_id,
+                batch,
+                TrafficClass.CONTROL,
+                priority=MAX_PRIORITY,
+                is_expendable=True,
             )
         tree.reports, tree.entry_count = [], 0
 

@@ -18,7 +18,7 @@ LINK_HEADER_BYTES: Final = 2
 """What the transceiver adds to a frame for one recipient. It counts against `frame_bytes`."""
 MAX_CHANNEL_COUNT: Final = 32
 """A transceiver uses only this many of the radio's channels."""
-HOME_CHANNEL_COUNT: Final = 7
+HOME_CHANNEL_COUNT: Final = 5
 """Nodes listen on the first channels, up to this many, and each beacon is sent on all of those."""
 EVERY_NODE: Final = -1
 

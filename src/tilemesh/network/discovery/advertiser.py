@@ -8,6 +8,7 @@ grow with the swarm.
 """
 
 import math
+from collections.abc import Iterable
 from typing import Final
 
 from tilemesh.network.discovery import beacons
@@ -17,7 +18,7 @@ from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourTable
 from tilemesh.network.discovery.replay_filter import ReplayFilter
 from tilemesh.network.link.frames import MalformedFrameError
-from tilemesh.network.link.link_context import LinkContext
+from tilemesh.network.link.link_context import TABLET_CHANNEL, LinkContext
 from tilemesh.network.load import compute_load_factor
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.network.routing.path_delays import PathDelays
@@ -117,11 +118,12 @@ class Advertiser:
         else:
             self.deadline = math.inf
 
-    def broadcast(self, now: float, payload: bytes) -> bool:
+    def broadcast(self, now: float, payload: bytes, receivers: Iterable[int] | None) -> bool:
         if len(self._context.broadcasts) >= _MAX_WAITING_COUNT:
             return False
         self._message_count += 1
-        self._queue_frame(now, beacons.IS_MESSAGE, self._message_count, payload, self._all_channels)
+        channels = self._all_channels if receivers is None else self._list_channels(receivers)
+        self._queue_frame(now, beacons.IS_MESSAGE, self._message_count, payload, channels)
         return True
 
     def handle_broadcast(
@@ -162,6 +164,7 @@ class Advertiser:
         overdue = [e for e in neighbours.list_usable() if e.is_relay and e.table_at < overdue_at]
         if overdue and self.is_landed and not self._vector.has_lost_routes():
             overdue = [entry for entry in overdue if not entry.is_landed]  # Those would expire.
+        overdue += neighbours.list_fading(now)
         for entry in overdue:
             entry.table_at = now
         return [entry.node_id for entry in overdue]
@@ -198,6 +201,10 @@ class Advertiser:
                     self.directory.add_record(record)
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
+
+    def _list_channels(self, node_ids: Iterable[int]) -> int:
+        """Return the mask of the channels on which `node_ids` listen."""
+        return sum({1 << self._context.get_channel(node_id) for node_id in node_ids})
 
     def _create_beacon(self, announcement: beacons.Announcement | None) -> Beacon:
         beacon = Beacon(beacons.encode_position(self._position, self._plan), [], b"", announcement)
@@ -254,14 +261,18 @@ class Advertiser:
         )
         turn = range(self._counter % period, context.channel_count, period)
         channels = sum(1 << channel for channel in turn) | self._requested_channels
-        channels &= sum({1 << context.get_channel(n) for n in self._neighbours.entries})
+        heard_channels = self._list_channels((*self._neighbours.entries, *self._plan.scout_ids[:1]))
+        channels &= heard_channels
         if channels:
             body = beacons.encode_beacon(
                 now, self._add_tables(beacon, 1 / min(period, context.channel_count))
             )
             self._queue_frame(now, flags, self._counter, body, channels)
         body, self._requested_channels = beacons.encode_beacon(now, beacon), 0
-        self._queue_frame(now, flags, self._counter, body, self._all_channels & ~channels)
+        # A tablet's neighbours hear its beacons, and it has no use for those of other relays.
+        is_near_tablet = heard_channels >> TABLET_CHANNEL & 1 or self._request_count > 0
+        skipped = channels | (not is_near_tablet and context.channel_count > 1) << TABLET_CHANNEL
+        self._queue_frame(now, flags, self._counter, body, self._all_channels & ~skipped)
         self._request_count -= 1
         self._withdrawal_beacon_count -= 1
         self._priority_count -= 1

@@ -43,13 +43,17 @@ _MIN_REACH_M: Final = 20.0
 """Among signals that are all stronger than this, the noise hides which is weak."""
 _FADE_START: Final = 0.55
 """Share of the reach from which a moving link may break at any moment."""
-_FADE_HOPS: Final = 3.5
+_FADE_HOPS: Final = 6.0
 _STRONG_SHARE: Final = 0.45
 _MAX_SHARE: Final = 1.5
 _GOOD_DELIVERY_RATE: Final = 0.4
 _MAX_LOSS_HOPS: Final = 3.0
 _CONTENTION_HOPS: Final = 1.0
 """Added to a link at full range: it has more hidden senders than a short one."""
+_ONE_CHANNEL_HOPS: Final = 2.0
+"""Replaces that where no session protects long frames from them."""
+_SHORT_LINK_DISCOUNT: Final = 0.5
+"""There, several short hops are cheaper than a long one, and a usual link still costs one hop."""
 
 
 @dataclass(slots=True, eq=False)
@@ -119,6 +123,17 @@ class NeighbourTable:
             entry
             for node_id, entry in self.entries.items()
             if node_id not in links or not links[node_id].is_down
+        ]
+
+    def list_fading(self, now: float) -> list[NeighbourEntry]:
+        """Return the relays that are about to expire, although their last signal was strong."""
+        silent_at = now - (_EXPIRY_INTERVAL_COUNT - 1) * self.compute_beacon_interval()
+        return [
+            entry
+            for entry in self.list_usable()
+            if entry.is_relay
+            and max(entry.heard_at, entry.table_at) < silent_at
+            and entry.distance_m < _STRONG_SHARE * self.reach_m
         ]
 
     def record_signal(self, now: float, sender: int, distance_m: float) -> None:
@@ -258,7 +273,9 @@ class NeighbourTable:
         drift_m = max(drift_m, math.dist(self.position, entry.own_position or self.position))
         share = min(_MAX_SHARE, max(0.0, entry.distance_m + drift_m) / self.reach_m)
         hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START) ** 2
-        if radio.shared_channel:
+        if self._table.context.has_one_shared_channel:
+            hops += _ONE_CHANNEL_HOPS * share**3 - _SHORT_LINK_DISCOUNT
+        elif radio.shared_channel:
             hops += _CONTENTION_HOPS * share**3
         if link:
             link.is_fragile = is_moving and share > _STRONG_SHARE

@@ -58,10 +58,9 @@ _ROUTER_CONFIRMATION_BYTES: Final = 8_000
 _SCOUT_CONFIRMATION_BYTES: Final = 4_000
 _CONFIRMATION_FRAME_COUNT: Final = 36
 """After this many frames or bytes it is sent at once, since they take the sender's memory."""
-_QUERY_TIMEOUT_S: Final = 1.5
+_MIN_QUERY_TIMEOUT_S: Final = 1.5
+_MAX_QUERY_TIMEOUT_S: Final = 12.0
 _QUERY_TIMEOUT_FRAMES: Final = 12
-_BUSY_QUERY_FACTOR: Final = 7.0
-"""Under contention a confirmation is mostly just late, and a query would delay it further."""
 _SILENT_QUERY_COUNT: Final = 3
 _MAX_QUERY_COUNT: Final = 8
 """A link fails after this many queries for a confirmation, even if its peer is heard."""
@@ -268,7 +267,10 @@ class Link:
             self._unanswered.append(body)
             self.close()
         elif report.outcome is not SendOutcome.DELIVERED:
-            self._unanswered += filter(None, [body])
+            if body:
+                self._unanswered.append(body)
+            elif context.is_router(self.peer):  # A crowd of scouts would keep its links busy.
+                self._session.repeat_reply()
             failure_count = math.ceil(report.attempt_count * (1 - report.channel_load) ** 2)
             self._attempt_count += failure_count
             self._record_attempts(failure_count, 0)
@@ -282,6 +284,7 @@ class Link:
             )
         else:
             self._record_attempts(report.attempt_count, 1)
+            context.frame_delay.add_sample(now - body.queued_at)
             self.last_heard_at, self._attempt_count, self._retry_at = now, 0, now
             self._waiting_since = now if self.in_flight or self._unanswered else math.inf
             context.buffer.memory_bytes -= _BODY_OVERHEAD_BYTES
@@ -345,7 +348,7 @@ class Link:
             context.counters["retransmissions"] += 1
         else:
             body = self._create_body(now, traffic_class)
-        self.in_flight[token] = body
+        self.in_flight[token], body.queued_at = body, now
         self._waiting_since = min(self._waiting_since, now)
         air_bytes = self._estimate_air_bytes(len(body.data))
         self.sent_bytes += round(air_bytes)
@@ -357,7 +360,9 @@ class Link:
         is_reply = body.class_mask != IDLE_CLASSES and not context.is_router(self.peer)
         classes = body.class_mask | (self.queue.get_classes() if self._attempt_count else 0)
         is_control = is_confirmation_due or not body.class_mask or bool(classes & PRIORITY_CLASSES)
-        has_priority = is_router and (is_control or is_reply)
+        # On one channel, the feed would otherwise yield to the scouts at each of its many hops.
+        is_feed = body.class_mask >> TrafficClass.FEED & 1 and context.has_one_shared_channel
+        has_priority = is_router and bool(is_control or is_reply or is_feed)
         return Send(token, self.peer, body.data, channel_mask, class_bytes, has_priority)
 
     def _create_body(self, now: float, traffic_class: int) -> FrameBody:
@@ -372,7 +377,7 @@ class Link:
         # Notices are repeated anyway. A frame that needs no confirmation must have room for one.
         needs_confirmation = (
             self._is_query_due
-            or any(packet.kind is PacketKind.DATA for packet in body.packets)
+            or any(p.kind is PacketKind.DATA and not p.is_expendable for p in body.packets)
             or len(body.data) + frames.MAX_CONFIRMATION_BYTES > space
         )
         if not needs_confirmation:
@@ -416,9 +421,11 @@ class Link:
         self.activate()
 
     def _get_query_timeout_s(self) -> float:
-        context, meter = self._context, self._context.load_meter
-        air_time_s = _QUERY_TIMEOUT_FRAMES * context.frame_time_s
-        return (_QUERY_TIMEOUT_S + air_time_s) * (1 + _BUSY_QUERY_FACTOR * meter.contention)
+        """Under contention a confirmation is mostly just late, so further queries back off."""
+        context = self._context
+        timeout_s = context.frame_delay.get_timeout_s(_MIN_QUERY_TIMEOUT_S, _MAX_QUERY_TIMEOUT_S)
+        timeout_s *= (1 + context.load_meter.contention) ** self._silent_query_count
+        return timeout_s + _QUERY_TIMEOUT_FRAMES * context.frame_time_s
 
     def _handle_query_timeout(self) -> None:
         """Ask for the overdue confirmation, or fail a link that has only acknowledgements."""

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Final
 from tilemesh.network.buffers import PacketBuffer
 from tilemesh.network.load import LoadMeter
 from tilemesh.network.packets import Packet
+from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.protocol.hardware import Platform
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import Send
@@ -15,6 +16,9 @@ from tilemesh.protocol.radio import Send
 if TYPE_CHECKING:
     from tilemesh.network.link.link import Link
 
+TABLET_CHANNEL: Final = 0
+
+_MIN_SPLIT_CHANNEL_COUNT: Final = 4
 _HASH_BLOCK_BYTES: Final = 64
 _HASH_BLOCK_OPERATIONS: Final = 1_200
 
@@ -31,6 +35,8 @@ class LinkContext:
     buffer: PacketBuffer
     load_meter: LoadMeter
     counters: Counter[str] = field(default_factory=Counter)
+    frame_delay: RoundTripEstimator = field(default_factory=lambda: RoundTripEstimator(0.0))
+    """From a frame's command to its acknowledgement, on any link."""
     active_links: dict[int, "Link"] = field(default_factory=dict)
     """The links that have something to send or a timer."""
     unrouted_packets: deque[Packet] = field(default_factory=deque)
@@ -52,6 +58,10 @@ class LinkContext:
     def frame_time_s(self) -> float:
         return self.frame_bytes / self.bytes_per_s
 
+    @property
+    def has_one_shared_channel(self) -> bool:
+        return self.plan.radio.shared_channel and self.channel_count == 1
+
     def charge_authentication(self, frame: bytes) -> None:
         """Charge the hash of the key's block and of `frame`."""
         self.platform.charge_operations(
@@ -63,7 +73,12 @@ class LinkContext:
         return node_id not in self.scout_ids or node_id in self.relaying_scouts
 
     def get_channel(self, node_id: int) -> int:
-        """Return the channel on which `node_id` listens. The tablets have their own."""
+        """Return the channel on which `node_id` listens. The tablets have their own.
+
+        So do the scouts if there are enough, since they receive little but need every beacon.
+        """
         if self.channel_count == 1 or node_id in self.tablet_ids:
-            return 0
-        return 1 + node_id % (self.channel_count - 1)
+            return TABLET_CHANNEL
+        if self.channel_count < _MIN_SPLIT_CHANNEL_COUNT:
+            return 1 + node_id % (self.channel_count - 1)
+        return 1 if node_id in self.scout_ids else 2 + node_id % (self.channel_count - 2)

@@ -34,6 +34,8 @@ class FrameBody:
     counter: int = 0
     has_fragment: bool = False
     rejection_count: int = 0
+    queued_at: float = 0.0
+    """When the transceiver last got it."""
 
 
 class SendQueue:

@@ -17,6 +17,7 @@ from tilemesh.network.packets import CLASS_COUNT
 REORDER_LIMIT: Final = 128
 """Frames this many frames older than the newest one are rejected."""
 
+_MAX_REPLY_COUNT: Final = 3
 _SALT: Final = struct.Struct(">II")
 
 
@@ -41,6 +42,7 @@ class Session:
         "_peer",
         "_random",
         "_receive_salt",
+        "_reply_count",
         "_seen_counters",
         "_send_salt",
         "fragment_numbers",
@@ -55,7 +57,7 @@ class Session:
         self._peer = peer
         self._random = generator
         self._challenge = self._draw_nonce()
-        self._candidate = 0
+        self._candidate = self._reply_count = 0
         self.close()
 
     def close(self) -> None:
@@ -74,6 +76,12 @@ class Session:
     def request_session(self) -> None:
         if self.pending_hello is None:
             self.pending_hello = self._challenge, 0
+
+    def repeat_reply(self) -> None:
+        """Send the reply hello again, which the peer has not acknowledged and may wait for."""
+        if self._candidate and self.pending_hello is None and self._reply_count < _MAX_REPLY_COUNT:
+            self.pending_hello = self._challenge, self._candidate
+            self._reply_count += 1
 
     def pop_hello(self) -> bytes:
         assert self.pending_hello is not None
@@ -98,7 +106,7 @@ class Session:
         elif echo:
             return HelloResult.REPLAYED
         else:
-            self._candidate = nonce
+            self._candidate, self._reply_count = nonce, 1
             self.pending_hello = self._challenge, nonce
         return HelloResult.ANSWERED
 

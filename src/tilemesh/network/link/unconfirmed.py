@@ -51,7 +51,9 @@ class UnconfirmedFrames:
         """Return whether `body` still awaits its confirmation."""
         for packet in body.packets:
             packet.reference_count -= 1
-            if not packet.reference_count:
+            if not packet.reference_count and packet.is_expendable:
+                self._buffer.remove_packet(packet)
+            elif not packet.reference_count:
                 self._buffer.release_key(packet)
                 self._packets.append((sent_counter, packet))
         if frame := self._frames.get(body.counter):

@@ -47,6 +47,11 @@ _HOP_DELAY_S: Final = 1.0
 """One more hop is taken to save this much queueing."""
 _UNOPENED_PENALTY: Final = 0.3
 _BLOCKED_PENALTY: Final = 2.5
+_MAX_LOAD_PENALTY: Final = 0.75
+"""Load chooses among equally long paths. A longer one would add to the load."""
+_NEAR_COST: Final = 9 * HOP_COST // 4
+_MAX_NEAR_LOAD_PENALTY: Final = 3.0
+"""Replaces that within `_NEAR_COST` of the destination, so that its neighbours share the load."""
 _RETURN_PENALTY: Final = 8.0
 _USUAL_SILENCE_S: Final = 0.8
 
@@ -250,8 +255,12 @@ class Router:
         delay_s = max(0.0, link.get_silence_s(now) - _USUAL_SILENCE_S)
         penalty = 0.0 if link.is_established else _UNOPENED_PENALTY
         if self._context.is_router(self._node_id):
-            delay_s += link.queue.byte_count / (
+            queue_s = link.queue.byte_count / (
                 (1.01 - link.loss_rate) * self._context.bytes_per_s / 3
             )
-            penalty += _BLOCKED_PENALTY * (link.blocked_classes >> packet.traffic_class & 1)
+            load_penalty = queue_s / _HOP_DELAY_S
+            load_penalty += _BLOCKED_PENALTY * (link.blocked_classes >> packet.traffic_class & 1)
+            is_near = self._vector.get_cost(packet.destination) <= _NEAR_COST
+            max_penalty = _MAX_NEAR_LOAD_PENALTY if is_near else _MAX_LOAD_PENALTY
+            penalty += load_penalty / (1 + load_penalty / max_penalty)
         return penalty + delay_s / _HOP_DELAY_S + _RETURN_PENALTY * (link.peer == packet.upstream)

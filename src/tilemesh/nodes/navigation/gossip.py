@@ -102,4 +102,6 @@ class Gossiper:
         self, now: float, peer: int, update: Update, digest: Digest | None = None
     ) -> None:
         key = "gossip", digest is None
-        self._context.send_message(now, peer, Gossip(update, digest), TrafficClass.CONTROL, key=key)
+        self._context.send_message(
+            now, peer, Gossip(update, digest), TrafficClass.CONTROL, key=key, is_expendable=True
+        )

@@ -86,6 +86,7 @@ class Air:
             sender_bytes=np.zeros((count, count), np.int64),
             busy_s=np.zeros((count, int(duration_s / BUSY_BIN_S) + 2), np.float64),
         )
+        unit_bytes = max(radio.frame_bytes, transceiver.MIN_UNIT_BYTES * radio.shared_channel)
         self._units = Transceivers(
             states=np.zeros(count, transceiver.TRANSCEIVER),
             slots=np.zeros((count, QUEUE_FRAMES), transceiver.SLOT),
@@ -93,6 +94,7 @@ class Air:
             events=np.zeros(count * 2 * QUEUE_FRAMES, transceiver.EVENT),
             event_count=np.zeros(1, np.int64),
             host_interval_s=radio.host_interval_ms / 1000,
+            frame_time_s=(unit_bytes + FRAME_OVERHEAD_BYTES) * byte_time_s,
             tuning=Tuning(),
         )
         self._commands: dict[int, list[int]] = defaultdict(list)
@@ -181,6 +183,11 @@ class Air:
             "busiest_senders": {n: int(sender_bytes[n]) for n in busiest if sender_bytes[n]},
             "peak_radio_kbit_s": round(peak_share * self._radio.bitrate_kbit_s, 3),
         }
+
+    def count_air_bytes(self) -> dict[str, int]:
+        """Return what all radios have sent since they were powered on, by `AIR_KINDS`."""
+        byte_counts = self._units.states["kind_bytes"].sum(axis=0).tolist()
+        return dict(zip(transceiver.AIR_KINDS, byte_counts, strict=True))
 
     def _encode_send(self, node_id: int, send: Send) -> list[int]:
         self._frame_count += 1

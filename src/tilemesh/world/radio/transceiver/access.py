@@ -1,15 +1,18 @@
 """Chooses when to send: backoff, carrier sense, and the time left for listening."""
 
 import math
+from typing import Final
 
 from tilemesh.kernels import compile_inner_kernel
 from tilemesh.protocol.radio import (
     QUEUE_FRAMES,
+    TURNAROUND_S,
 )
 from tilemesh.world.radio.channel import (
     EPSILON_S,
     Channel,
     Record,
+    compute_air_time,
     draw_uniform,
     sense_carrier,
     tune_radio,
@@ -22,32 +25,50 @@ from tilemesh.world.radio.transceiver.state import (
     LOAD_GAIN,
     MAX_ATTEMPT_COUNT,
     MAX_PROBE_COUNT,
+    MAX_QUERY_COUNT,
+    PROBE,
+    QUERY,
     SENSE_S,
+    SHORT_ACK_BYTES,
     UNANSWERED,
     Transceivers,
     find_lowest_bit,
+    find_slot,
+    measure_backlog,
     uses_sessions,
 )
+
+_POLL_S: Final = TURNAROUND_S / 5
+"""A query follows an answer's carrier sooner than another sender can find the channel idle."""
 
 
 @compile_inner_kernel
 def _back_off(
     channel: Channel, units: Transceivers, node: int, slot: Record, now: float, has_failed: bool
 ) -> None:
-    """Only a failure grows the window, and only on a busy channel does it grow large."""
-    peer, frame_s, tuning = units.peers[node, slot.peer], channel.frame_time_s, units.tuning
+    """A failure grows the window. Only on one busy channel does it grow large."""
+    peer, frame_s, tuning = units.peers[node, slot.peer], units.frame_time_s, units.tuning
     window_s = max(peer.window_s, tuning.sense_window * frame_s)
+    load = units.states[node].channel_loads[find_lowest_bit(slot.channel_mask)]
     if has_failed:
-        load = units.states[node].channel_loads[find_lowest_bit(slot.channel_mask)]
-        limit = tuning.idle_window + tuning.busy_window * max(0.0, load - tuning.busy_load) ** 2
-        scale = tuning.session_window_factor if uses_sessions(channel) else 1.0
-        limit += tuning.idle_window * (scale - 1)
-        limit_s = max(min(limit, tuning.max_window) * frame_s, tuning.window_decay * peer.window_s)
-        window_s = max(tuning.failure_factor * peer.window_s, tuning.min_window * scale * frame_s)
+        excess = tuning.busy_window * max(0.0, load - tuning.busy_load) ** 2
+        start, limit = tuning.min_window, min(tuning.idle_window + excess, tuning.max_window)
+        if uses_sessions(channel):
+            start, limit = tuning.min_session_window, tuning.max_session_window
+            if (
+                measure_backlog(channel, units.slots[node], slot.peer)
+                > tuning.long_backlog * frame_s
+            ):
+                limit = tuning.backlog_window
+        limit_s = max(limit * frame_s, tuning.window_decay * peer.window_s)
+        window_s = max(tuning.failure_factor * peer.window_s, start * frame_s)
         window_s = peer.window_s = min(window_s, limit_s)
     has_priority = False  # All frames for one peer wait together, so the oldest inherits it.
     for other in units.slots[node]:
         has_priority |= other.frame_id != 0 and other.peer == slot.peer and other.has_priority != 0
+    if not (has_priority or uses_sessions(channel)):
+        crowding = max(0.0, load - tuning.crowded_load) ** 2
+        window_s = max(window_s, min(tuning.busy_window * crowding, tuning.crowd_window) * frame_s)
     if has_priority and window_s > tuning.idle_window * frame_s:
         window_s = max(tuning.priority_share * window_s, tuning.idle_window * frame_s)
     peer.ready_s, peer.turn = now + window_s * draw_uniform(channel.radios[node]), 0
@@ -63,7 +84,7 @@ def _choose_slot(channel: Channel, units: Transceivers, node: int, now: float) -
         if slot.frame_id and peer.is_awaited and peer.ready_s <= now:
             peer.failure_count += 1
             _back_off(channel, units, node, slot, now, True)
-            if peer.failure_count == (
+            if peer.failure_count >= (
                 MAX_PROBE_COUNT if uses_sessions(channel) else MAX_ATTEMPT_COUNT
             ):
                 release_frames(units, node, slot.peer, -1, UNANSWERED, 0.0)
@@ -87,7 +108,7 @@ def _find_departure(
     A radio that others send to listens for longer than it has sent, and during the turns that it
     has granted. Its own turns and frames with priority wait less.
     """
-    state, frame_s = units.states[node], channel.frame_time_s
+    state, frame_s = units.states[node], units.frame_time_s
     if units.peers[node, slot.peer].turn and state.credit_s > -units.tuning.turn_debt * frame_s:
         return now
     is_due = slot.due_s <= now
@@ -106,7 +127,7 @@ def _find_departure(
 @compile_inner_kernel
 def _get_listening_ratio(channel: Channel, units: Transceivers, state: Record, now: float) -> float:
     """Return the time for which a radio listens, per time that it has sent."""
-    is_in_demand = now - state.heard_s < DEMAND_MEMORY * channel.frame_time_s
+    is_in_demand = now - state.heard_s < DEMAND_MEMORY * units.frame_time_s
     tuning = units.tuning
     if not is_in_demand:
         return tuning.idle_listening_ratio
@@ -114,14 +135,51 @@ def _get_listening_ratio(channel: Channel, units: Transceivers, state: Record, n
 
 
 @compile_inner_kernel
+def _await_answer(channel: Channel, units: Transceivers, node: int, now: float) -> float:
+    """Listen while an answer may be on the air, and then ask again for one that was lost.
+
+    A carrier only decides what is sent next. No frame counts as delivered without its
+    acknowledgement. Return when to go on.
+    """
+    state, peer_id = units.states[node], units.states[node].awaited_peer - 1
+    peer, index = units.peers[node, peer_id], find_slot(units.slots[node], peer_id)
+    is_waiting = state.hold_until_s == peer.ready_s and peer.is_awaited and index >= 0
+    is_busy = is_waiting and sense_carrier(channel, node, now, _POLL_S / 2)
+    if now < peer.sent_s + TURNAROUND_S:  # No answer can have started yet.
+        if is_waiting and not is_busy:
+            return float(peer.answer_s)
+        peer.query_count = state.awaited_peer = 0
+        return now
+    if is_busy and now < peer.ready_s:
+        end_s = peer.sent_s + TURNAROUND_S + compute_air_time(channel, SHORT_ACK_BYTES)
+        return float(min(peer.ready_s, max(end_s, now + _POLL_S) + _POLL_S))
+    state.awaited_peer = 0
+    if is_busy or not is_waiting:
+        peer.query_count = 0
+        return now
+    state.hold_until_s = peer.ready_s = now
+    state.session_end_s = now + SENSE_S
+    # On one channel, too many carriers are not answers, and the queries collide.
+    if uses_sessions(channel) and sense_carrier(channel, node, now, now - peer.sent_s):
+        has_turn = peer.has_backlog or peer.sent_kind == PROBE
+        if has_turn and not state.session_peer:
+            state.session_peer, state.is_session_sender = peer_id + 1, True
+            state.session_failure_count = 0
+        if peer.sent_kind != QUERY:
+            peer.query_count = MAX_QUERY_COUNT
+    if peer.query_count and not state.session_peer:
+        return send_burst(channel, units, node, units.slots[node, index], now)
+    return now
+
+
+@compile_inner_kernel
 def access_medium(channel: Channel, units: Transceivers, node: int, now: float) -> float:
     """Start a carrier sense or a burst, or listen. Return when to do so next."""
-    state, radio, frame_s = units.states[node], channel.radios[node], channel.frame_time_s
+    state, radio, frame_s = units.states[node], channel.radios[node], units.frame_time_s
     sensing_index, state.sensing_slot = state.sensing_slot - 1, 0
-    if state.awaited_peer:  # Without a carrier, no answer is coming.
-        peer, state.awaited_peer = units.peers[node, state.awaited_peer - 1], 0
-        if state.hold_until_s == peer.ready_s and not sense_carrier(channel, node, now, SENSE_S):
-            state.hold_until_s = peer.ready_s = now
+    next_s = _await_answer(channel, units, node, now) if state.awaited_peer else now
+    if next_s > now:
+        return next_s
     hold_s = state.hold_until_s
     if radio.outgoing_count:
         hold_s = max(hold_s, radio.listening_since_s)

@@ -36,7 +36,7 @@ def queue_frame(channel: Channel, units: Transceivers, node: int, now: float, ne
         elif slots[index].peer == new.peer:
             is_first = False
     slots[free_index] = new
-    lead_s = units.tuning.priority_lead * channel.frame_time_s
+    lead_s = units.tuning.priority_lead * units.frame_time_s
     slots[free_index].due_s = now + lead_s * (1 - new.has_priority)
     if is_first and not (peer.turn and peer.ready_s >= now):
         window_s = max(0.5 * units.host_interval_s, peer.window_s)

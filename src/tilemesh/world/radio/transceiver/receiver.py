@@ -19,10 +19,13 @@ from tilemesh.world.radio.transceiver.sessions import extend_session
 from tilemesh.world.radio.transceiver.state import (
     ACK,
     ACK_BYTES,
+    AIR_ACK,
     BLOCK_EXPIRY,
     BURST_FRAMES,
     DATA,
     GRANT_COUNT,
+    HANDSHAKE,
+    LINGER,
     MAX_ACK_COPIES,
     MAX_BURST_FRAMES,
     MAX_NOTICE_BYTES,
@@ -31,9 +34,11 @@ from tilemesh.world.radio.transceiver.state import (
     RECEPTION,
     REMAINDER_UNIT,
     SENSE_S,
+    SHORT_ACK_BYTES,
     WAIT_UNIT,
     Transceivers,
     add_event,
+    count_air_bytes,
     get_bits,
     measure_backlog,
     uses_sessions,
@@ -50,9 +55,10 @@ def handle_frame(channel: Channel, units: Transceivers, node: int, signal: Recor
         return
     is_new = kind != PROBE
     if signal.recipient != EVERY_NODE:
-        if block != peer.received_block or now - peer.heard_s > BLOCK_EXPIRY * channel.frame_time_s:
-            peer.received_block, peer.bitmap = block, 0
-        peer.heard_s, peer.is_rejected = now, kind == DATA and not peer.is_accepted
+        if block != peer.received_block or now - peer.heard_s > BLOCK_EXPIRY * units.frame_time_s:
+            peer.received_block, peer.bitmap, peer.is_rejected = block, 0, False
+        is_rejected = kind == DATA or (kind == PROBE and peer.is_rejected)
+        peer.heard_s, peer.is_rejected = now, is_rejected and not peer.is_accepted
         bit = 1 << get_bits(header, 5, 3)
         is_new = is_new and not peer.is_rejected and not peer.bitmap & bit
         peer.bitmap |= bit * is_new
@@ -62,11 +68,11 @@ def handle_frame(channel: Channel, units: Transceivers, node: int, signal: Recor
             state.ack_count += 1
         remainder = get_bits(header, 9, 6) * REMAINDER_UNIT
         peer.missing_count = math.ceil(remainder - EPSILON_S)
-        if kind != DATA or peer.backlog or signal.length > MAX_NOTICE_BYTES:
+        if kind == HANDSHAKE or peer.backlog or signal.length > MAX_NOTICE_BYTES:
             state.heard_s = now
         for index in range(get_bits(header, 5, 3)):
             peer.missing_count += not peer.bitmap >> index & 1
-        peer.ack_s = now + remainder * (channel.frame_time_s + 1000 * EPSILON_S)
+        peer.ack_s = now + remainder * (units.frame_time_s + 1000 * EPSILON_S)
         if channel.is_shared:
             state.hold_until_s = max(state.hold_until_s, peer.ack_s + SENSE_S)
     if is_new:
@@ -86,7 +92,7 @@ def _reserve_turn(
     turn: int,
 ) -> float:
     """Return the start of a turn of `turn` frames, after `end_s` and outside the node's own."""
-    state, frame_s = units.states[node], channel.frame_time_s
+    state, frame_s = units.states[node], units.frame_time_s
     start_s, duration_s = max(end_s, state.reserved_until_s[has_priority]), turn * frame_s
     if not channel.is_shared:  # Turns may overlap, since the receiver's backlog absorbs them.
         excess = (end_s - now) / frame_s - units.tuning.backlog_target
@@ -111,27 +117,50 @@ def _reserve_turn(
 
 
 @compile_inner_kernel
+def _grant_turn(
+    channel: Channel,
+    units: Transceivers,
+    node: int,
+    peer: Record,
+    now: float,
+    end_s: float,
+    turn: int,
+) -> int:
+    """Return the turn and the wait of an acknowledgement that ends at `end_s`, as header bits."""
+    state, earliest_s = units.states[node], end_s
+    if turn > 2 and state.reserved_until_s[peer.has_priority] <= end_s:
+        turn = BURST_FRAMES  # Nobody waits, and the sender's host is refilling its queue.
+    if uses_sessions(channel):
+        is_contended = now < state.contended_until_s
+        gap = units.tuning.contended_gap if is_contended else units.tuning.session_gap
+        earliest_s += gap * units.frame_time_s
+    turn_s = _reserve_turn(channel, units, node, peer.has_priority, now, earliest_s, turn)
+    return turn | min(0x1FFF, int((turn_s - end_s) / (WAIT_UNIT * units.frame_time_s) + 0.5)) << 3
+
+
+@compile_inner_kernel
 def send_ack(channel: Channel, units: Transceivers, node: int, peer_id: int, now: float) -> None:
     state, peer, radio = units.states[node], units.peers[node, peer_id], channel.radios[node]
     if radio.outgoing_count + MAX_ACK_COPIES + MAX_BURST_FRAMES > channel.outgoing.shape[1]:
         return
     turn = min(peer.backlog + peer.missing_count, BURST_FRAMES)
-    copy_count = MAX_ACK_COPIES if peer.bitmap > 1 or turn else MAX_ACK_COPIES - 1
-    end_s = max(now + TURNAROUND_S, radio.busy_until_s)
-    end_s += copy_count * compute_air_time(channel, ACK_BYTES)
-    earliest_s, turn_s = end_s, max(end_s, state.reserved_until_s[peer.has_priority])
-    if turn > 2 and turn_s == end_s:  # Nobody waits, and the sender's host is refilling its queue.
+    if turn and uses_sessions(channel):
         turn = BURST_FRAMES
-    if uses_sessions(channel) and extend_session(channel, units, node, peer_id, end_s, turn):
-        turn_s = end_s
-    elif turn:
-        if uses_sessions(channel):
-            is_contended = now < state.contended_until_s
-            gap = units.tuning.contended_gap if is_contended else units.tuning.session_gap
-            earliest_s += gap * channel.frame_time_s
-        turn_s = _reserve_turn(channel, units, node, peer.has_priority, now, earliest_s, turn)
-    wait = min(0x1FFF, int((turn_s - end_s) / (WAIT_UNIT * channel.frame_time_s) + 0.5))
+    is_immediate = uses_sessions(channel) and extend_session(units, node, peer_id, now, turn)
+    length = ACK_BYTES if turn and not is_immediate else SHORT_ACK_BYTES
+    is_cheap_to_lose = length == SHORT_ACK_BYTES and (uses_sessions(channel) or peer.bitmap <= 1)
+    copy_count = MAX_ACK_COPIES - is_cheap_to_lose
+    end_s = max(now + TURNAROUND_S, radio.busy_until_s)
+    end_s += copy_count * compute_air_time(channel, length)
     header = ACK | peer.received_block << 2 | peer.is_rejected << 5 | peer.bitmap << 8
+    header |= is_immediate << 16
+    if length == ACK_BYTES:
+        header |= _grant_turn(channel, units, node, peer, now, end_s, turn) << 17
+    if uses_sessions(channel):
+        state.timer_s = end_s
+        state.linger_until_s = 0.0 if is_immediate else end_s + LINGER * units.frame_time_s
+        state.hold_until_s = end_s + (0.0 if state.session_peer else 2 * SENSE_S)
     for index in range(copy_count):
-        signal = transmit_frame(channel, node, now, peer_id, ACK_BYTES)
-        signal.header = header | copy_count - 1 - index << 6 | turn << 16 | wait << 19
+        signal = transmit_frame(channel, node, now, peer_id, length)
+        count_air_bytes(units, node, AIR_ACK, length)
+        signal.header = header | copy_count - 1 - index << 6

@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_inner_kernel
+from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import (
     LINK_HEADER_BYTES,
     MAX_CHANNEL_COUNT,
@@ -29,8 +30,14 @@ PROBE_BYTES: Final = 2 + LINK_HEADER_BYTES
 MAX_NOTICE_BYTES: Final = 16 + LINK_HEADER_BYTES
 """A frame this short, such as a link's confirmation, shows no demand for the radio's time."""
 
-DATA, HANDSHAKE, PROBE, ACK = range(4)
+DATA, HANDSHAKE, PROBE, ACK, QUERY = range(5)
+"""On the air, a query is a probe. It follows an answer that could not be decoded."""
 ACK_BYTES: Final = 6
+SHORT_ACK_BYTES: Final = 4
+"""Of one that reserves no later turn."""
+AIR_KINDS: Final = ("broadcast", "probe", "acknowledgement", "first_attempt", "retry")
+"""What a transceiver's air bytes are counted as."""
+AIR_BROADCAST, AIR_PROBE, AIR_ACK, AIR_FIRST_ATTEMPT, AIR_RETRY = range(len(AIR_KINDS))
 DELIVERED: Final = int(SendOutcome.DELIVERED)
 UNANSWERED: Final = int(SendOutcome.UNANSWERED)
 REJECTED: Final = int(SendOutcome.REJECTED)
@@ -38,18 +45,24 @@ CANCELLED: Final = int(SendOutcome.CANCELLED)
 SENSE_S: Final = 1.25 * TURNAROUND_S
 """Longer than the gap before an acknowledgement."""
 MAX_ATTEMPT_COUNT: Final = 8
-MAX_PROBE_COUNT: Final = 16
+MAX_PROBE_COUNT: Final = 12
 """Replaces that where sessions are used, since most attempts are then short probes."""
-MAX_SESSION_ATTEMPT_COUNT: Final = 4
-SESSION_CHANNEL_COUNT: Final = 9
+MAX_SESSION_ATTEMPT_COUNT: Final = 5
+MAX_QUERY_COUNT: Final = 4
+SESSION_CHANNEL_COUNT: Final = 11
 """Sessions use the last channels. Of 16, no node listens on those."""
 LOAD_GAIN: Final = 0.08
 GRANT_COUNT: Final = 64
 
-# In full frames' air times.
+MIN_UNIT_BYTES: Final = 250
+"""Probes, acknowledgements and turnarounds do not shrink with the radio's frames."""
+
+# In units of `Transceivers.frame_time_s`.
 BURST_FRAMES: Final = 6
 REMAINDER_UNIT: Final = 1 / 10
 WAIT_UNIT: Final = 1 / 12
+LINGER: Final = 0.5
+"""After a session, how long its receiver may wait for a query."""
 DEMAND_MEMORY: Final = 150.0
 BLOCK_EXPIRY: Final = 60.0
 
@@ -69,6 +82,8 @@ TRANSCEIVER: Final = np.dtype(
         ("home_channel", "i8"),
         ("session_peer", "i8"),  # Plus 1, while the two are on their session channel.
         ("is_session_sender", "?"),
+        ("session_failure_count", "i8"),
+        ("linger_until_s", "f8"),  # 0 until the receiver has ended the session.
         ("last_sender", "i8"),
         ("contended_until_s", "f8"),
         ("session_end_s", "f8"),  # When the receiver grants no more turns, or the sender gives up.
@@ -79,6 +94,7 @@ TRANSCEIVER: Final = np.dtype(
         ("ack_peers", "i8", PENDING_ACK_COUNT),
         ("channel_loads", "f8", MAX_CHANNEL_COUNT),
         ("frames_overflowed", "i8"),
+        ("kind_bytes", "i8", len(AIR_KINDS)),
     ],
     align=True,
 )
@@ -93,6 +109,7 @@ SLOT: Final = np.dtype(
         ("bit", "i8"),  # In the bitmap of the current block; 0 until the frame is in it.
         ("class_bytes", "i8", CLASS_COUNT),
         ("due_s", "f8"),  # Frames leave in this order, and from then on with priority.
+        ("is_sent", "i8"),
     ]
 )
 PEER: Final = np.dtype(
@@ -101,12 +118,16 @@ PEER: Final = np.dtype(
         ("ack_s", "f8"),
         ("heard_s", "f8"),
         ("sent_s", "f8"),
+        ("answer_s", "f8"),  # By then an answer to the last attempt has started.
         ("delay_s", "f4"),
         ("window_s", "f4"),
         ("block", "i2"),
         ("failure_count", "i2"),
         ("is_awaited", "?"),
         ("is_ack_due", "?"),
+        ("sent_kind", "i2"),  # Of the last attempt: `DATA`, `PROBE` or `QUERY`.
+        ("has_backlog", "?"),  # As that attempt declared.
+        ("query_count", "i2"),  # Those that it may still send for a lost acknowledgement.
         ("turn", "i2"),  # The frames that the peer expects at `ready_s`.
         ("is_accepted", "?"),
         ("received_block", "i2"),
@@ -132,8 +153,8 @@ EVENT: Final = np.dtype(
 
 
 class Tuning(NamedTuple):
-    """Times are in full frames' air times. journal/network/decisions/transceiver.md has the search
-    for the values."""
+    """Times are in units of `Transceivers.frame_time_s`. journal/network/decisions/transceiver.md
+    has the search for the values."""
 
     backlog_target: float = 3.0
     """Without the shared channel: the backlog at which a receiver grants no further turn."""
@@ -155,6 +176,10 @@ class Tuning(NamedTuple):
     """A window above its limit shrinks by this factor with each failure."""
     priority_share: float = 0.1
     """Of a large window, for a frame with priority."""
+    crowded_load: float = 0.45
+    """Replaces `busy_load` for the least window of a frame without priority, failed or not."""
+    crowd_window: float = 120.0
+    """Limits that."""
     success_share: float = 0.5
     """Of the window, after an acknowledgement."""
     wait_share: float = 0.5
@@ -181,7 +206,7 @@ class Tuning(NamedTuple):
     """How often a single frame is repeated before a probe precedes it."""
     short_burst: float = 0.55
     """A shorter burst needs no probe."""
-    session_length: float = 10.0
+    session_length: float = 20.0
     """After this long, a receiver grants no further turn in a session."""
     session_gap: float = 1.5
     """The least time until that sender's next turn, in which other senders can be heard."""
@@ -191,10 +216,18 @@ class Tuning(NamedTuple):
     """After this long without a carrier, it ends the session."""
     session_burst: float = 0.35
     """A shorter burst needs no session."""
-    session_listening_ratio: float = 0.4
+    session_listening_ratio: float = 0.2
     """Replaces `listening_ratio`, since a probe that finds the radio away costs little."""
-    session_window_factor: float = 2.0
-    """Widens the backoff, since a busy receiver is away for a whole session."""
+    min_session_window: float = 2.0
+    max_session_window: float = 16.0
+    """These bound the window whatever the load, since a receiver is away for a whole session."""
+    direct_burst: float = 0.7
+    """Replaces `session_burst` at a first attempt, which mostly finds the receiver listening."""
+    quiet_window: float = 2.0
+    """A larger window shows that it does not."""
+    long_backlog: float = 8.0
+    backlog_window: float = 4.0
+    """The largest window with `long_backlog`, so that a relay gains on those that fill it."""
     turn_factor: float = 1.15
     """A turn is this much longer than its frames, for retries."""
 
@@ -209,6 +242,8 @@ class Transceivers(NamedTuple):
     """Of all nodes, for their hosts."""
     event_count: NDArray[np.int64]
     host_interval_s: float
+    frame_time_s: float
+    """The unit of its times: the air time of a full frame, or of `MIN_UNIT_BYTES` if longer."""
     tuning: Tuning
 
 
@@ -238,6 +273,20 @@ def add_event(units: Transceivers, node: int, frame_id: int, outcome: int) -> Re
     event.t = event.distance_m = event.channel_load = 0.0
     event.attempt_count = 0
     return event
+
+
+@compile_inner_kernel
+def count_air_bytes(units: Transceivers, node: int, kind: int, length: int) -> None:
+    units.states[node].kind_bytes[kind] += length + FRAME_OVERHEAD_BYTES
+
+
+@compile_inner_kernel
+def find_slot(slots: Records, peer_id: int) -> int:
+    """Return the index of a frame for `peer_id`, or -1."""
+    for index in range(len(slots)):
+        if slots[index].frame_id and slots[index].peer == peer_id:
+            return index
+    return -1
 
 
 @compile_inner_kernel
