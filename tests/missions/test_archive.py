@@ -45,9 +45,9 @@ def test_the_archive_alone_passes_the_audit(flat_run):
 def test_only_the_disks_at_the_entrance_remain(flat_run):
     shutdowns = flat_run.read_run().shutdowns
     assert [item.t for item in shutdowns] == [100 + 0.25 * index for index in range(8)]
-    assert not all(item.is_at_entrance for item in shutdowns)
+    assert not all((item.entrance == 0) for item in shutdowns)
     for item in shutdowns:
-        assert flat_run.get_node_directory(item.node).exists() == item.is_at_entrance
+        assert flat_run.get_node_directory(item.node).exists() == (item.entrance == 0)
         assert flat_run.read_final_telemetry(item.node)[-1].t <= item.t
 
 

@@ -2,6 +2,8 @@
 
 import math
 import shutil
+from operator import attrgetter
+from unittest import mock
 
 import msgspec
 import pytest
@@ -115,6 +117,21 @@ def test_the_audit_finds_a_checkpoint_that_breaks_the_history(directory, tmp_pat
         write_checkpoint(directory, plan, TileCheckpoint(Origin(first.origin.tile)))
         expected = "was acknowledged, but the last sortie lacks it"
     assert any(expected in text for text in audit_run(directory.path).violations)
+
+
+def test_a_tablet_reads_the_disks_that_have_landed_at_its_entrance(tmp_path):
+    """The tablet hears nothing, and every landing counts as one at its entrance."""
+    outage = {"at_s": 0, "kind": "out_of_range", "target": "tablet", "duration_s": 100}
+    keys = {"duration_s": 7201, "sorties": list_sorties([7200], [0]), "faults": [outage]}
+    with mock.patch("tilemesh.runtime.faults.injector.find_landing_entrance", return_value=0):
+        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, "swarm.radio_time_s=40", **keys)
+    checkpoint = read_checkpoint(directory, directory.read_plan().list_sorties()[1])
+    versions = {
+        row.tile: row.version
+        for row in sorted(replay_run(tmp_path).applied, key=attrgetter("version"))
+    }
+    assert len(versions) > 3
+    assert all(checkpoint[tile].origin.version >= version for tile, version in versions.items())
 
 
 def test_all_drones_of_a_sortie_have_its_placement_error():

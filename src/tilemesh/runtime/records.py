@@ -95,8 +95,8 @@ class ShutdownRecord(msgspec.Struct, frozen=True):
 
     node: str
     t: float
-    is_at_entrance: bool
-    """It had landed where its disk can be read. Any other disk is lost."""
+    entrance: int | None
+    """Where it had landed, so that its disk can be read. Any other disk is lost."""
 
 
 class OutageRecord(msgspec.Struct, frozen=True):
@@ -187,7 +187,7 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
         shutdowns = (
             FaultRecord(
                 index=-1,
-                kind="crash" if item.is_at_entrance else "destroy",
+                kind="destroy" if item.entrance is None else "crash",
                 target=SHUTDOWN_TARGET,
                 at_s=item.t,
                 end_s=None,

@@ -5,6 +5,7 @@ archives. One at the sortie's entrance loads that checkpoint onto the replicas, 
 only the plan, which has the checkpoint's digest.
 """
 
+import logging
 import sqlite3
 from collections.abc import Callable, Sequence
 from contextlib import closing
@@ -17,6 +18,8 @@ from msgspec.structs import replace
 from tilemesh.nodes.tablet.sortie_start import build_checkpoint, prepare_tablet
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_distance, get_station
+from tilemesh.replication.archive.disk_import import import_replica_logs
+from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.records import (
     Origin,
     TileCheckpoint,
@@ -27,13 +30,16 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.disk import SqliteDisk, open_node_file
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import RunOptions
-from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.records import RunRecord, ShutdownRecord
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
 _LOAD_BYTES_PER_S: Final = 1_000_000
 _MAX_FLASH_FRACTION: Final = 0.5
 _RECORD_OVERHEAD_BYTES: Final = 40
+_DISK_DELAY_S: Final = 300.0
+"""From the end of a drone's radio until a tablet can read its disk."""
+_logger = logging.getLogger(__name__)
 
 
 def fly_sorties(
@@ -50,12 +56,13 @@ def fly_sorties(
     for number in range(1, len(world.launches)):
         if record.end_reason in ("stopped", "interrupted"):
             break
-        sortie_world = world.select_sortie(number)
+        earlier_plan, sortie_world = mission.plan, world.select_sortie(number)
         mission = Mission(
             sortie_world, sortie_world.create_mission_plan(key), output_directory, options
         )
         mission.destroyed_names = {n for f in record.faults if f.kind == "destroy" for n in f.nodes}
         try:
+            _import_disks(mission, earlier_plan, record.shutdowns)
             _prepare_sortie(mission, world.launches[number - 1].idle_s)
         except KeyboardInterrupt:
             record = replace(record, end_reason="interrupted", valid=False)
@@ -67,20 +74,43 @@ def fly_sorties(
     return record
 
 
-def _prepare_sortie(mission: Mission, idle_since_s: float) -> None:
-    plan, tablets = mission.plan, mission.scenario.all_tablets
-    start_times_s = {
-        node_id: tablet.start_s
-        for node_id, tablet in zip(plan.tablet_ids, tablets, strict=True)
-        if tablet.start_s < plan.sortie.start_s
+def _list_running_tablets(mission: Mission) -> list[int]:
+    tablets = zip(mission.plan.tablet_ids, mission.scenario.all_tablets, strict=True)
+    return [
+        node_id
+        for node_id, tablet in tablets
+        if tablet.start_s < mission.start_s
         and mission.names[node_id] not in mission.destroyed_names
-    }
+    ]
+
+
+def _import_disks(
+    mission: Mission, earlier_plan: MissionPlan, shutdowns: Sequence[ShutdownRecord]
+) -> None:
+    """Each tablet reads the last sortie's replicas that have landed at its entrance."""
+    replica_names = earlier_plan.list_names(earlier_plan.replica_ids)
+    for tablet_id in _list_running_tablets(mission):
+        open_file = partial(open_node_file, mission.get_database_path(tablet_id))
+        archive = Archive(open_file, earlier_plan.mission_id, earlier_plan.sortie.number)
+        entrance = mission.world.entrances.index(mission.plan.get_start_position(tablet_id))
+        for item in shutdowns:
+            is_readable = item.entrance == entrance and item.t + _DISK_DELAY_S <= mission.start_s
+            if is_readable and item.node in replica_names:
+                try:
+                    with closing(mission.directory.open_database(item.node)) as database:
+                        import_replica_logs(archive, database)
+                except sqlite3.DatabaseError as error:
+                    _logger.warning("Cannot read the disk of %s: %s", item.node, error)
+
+
+def _prepare_sortie(mission: Mission, idle_since_s: float) -> None:
+    plan = mission.plan
 
     def open_disk(node_id: int) -> closing[SqliteDisk]:
         return closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=False))
 
     rebuilt = {}
-    for node_id in start_times_s:
+    for node_id in _list_running_tablets(mission):
         with open_disk(node_id) as disk:
             rebuilt[node_id] = build_checkpoint(disk, plan)
     candidates = [

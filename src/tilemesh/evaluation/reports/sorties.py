@@ -20,7 +20,7 @@ from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.nodes.tile_blocks import NO_SURFACE, UNKNOWN_TIME
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.runtime.faults.shutdowns import has_landed_at_entrance
+from tilemesh.runtime.faults.shutdowns import find_landing_entrance
 from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.arrays import FloatArray
@@ -131,9 +131,10 @@ class SortieScorer:
         destroyed_names = {n for f in run.faults if f.kind == "destroy" for n in f.nodes}
         has_returned = [
             name not in destroyed_names
-            and has_landed_at_entrance(
+            and find_landing_entrance(
                 world, self._directory, node_id, name, min(run.end_s, plan.get_radio_end_s(node_id))
             )
+            is not None
             for node_id, name in enumerate(plan.list_names(plan.drone_ids), 1)
             if plan.get_launch_time_s(node_id) < run.end_s
         ]

@@ -231,7 +231,7 @@ class Tablet(MeshNode):
             "storage_failure": self._store.failure,
             "stored_s": self._store.get_stored_time(),
             "view_bytes": self._view_bytes,
-            "archive": self._archiver.get_status(),
+            "archive": self._archiver.get_status(self._reconciler.count_missing_tiles()),
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
 
@@ -369,7 +369,7 @@ class Tablet(MeshNode):
                 ),
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
-                archive=self._archiver.get_status(),
+                archive=self._archiver.get_status(self._reconciler.count_missing_tiles()),
             )
         )
         if self._store.status:

@@ -58,8 +58,11 @@ class Reconciler:
         self._context, self._directory, self._views = context, directory, views
         self._checkpoint, plan = checkpoint, context.plan
         self._history = SiteHistory(context.platform.disk.open_file, plan, context.model)
-        is_own = not plan.sortie.number or checkpoint.file.is_built(plan.sortie.checkpoint_digest)
-        self._unknown_tiles = dict.fromkeys(() if is_own else range(plan.grid.tile_count))
+        tiles = range(plan.grid.tile_count if plan.sortie.number else 0)
+        self._unknown_tiles = dict.fromkeys(tiles)
+        with suppress(sqlite3.Error):
+            if tiles and checkpoint.file.is_built(plan.sortie.checkpoint_digest):
+                self._unknown_tiles = {t: None for t in tiles if not checkpoint.file.read_record(t)}
         self._origins: dict[int, Origin] = {}
         """Of the unknown tiles that are next to be compared."""
         self._min_versions: dict[int, int] = {}
@@ -76,6 +79,10 @@ class Reconciler:
     def is_idle(self) -> bool:
         has_commands = any(item.commands for item in self._restorations.values())
         return not (self._unknown_tiles or has_commands or self._checkpoint.missing_tiles)
+
+    def count_missing_tiles(self) -> int:
+        """Return how many tiles' logs this tablet cannot replay yet, for lack of their start."""
+        return len(self._unknown_tiles.keys() | self._checkpoint.missing_tiles.keys())
 
     def defer_view(self, coded: CodedView) -> bool | None:
         """Return whether `coded` may lack what the held view has, or None if no archive says."""

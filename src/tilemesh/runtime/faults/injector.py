@@ -16,7 +16,7 @@ from typing import Final, Protocol
 
 from tilemesh.runtime.disk import copy_database, list_node_files
 from tilemesh.runtime.faults.events import list_fault_events
-from tilemesh.runtime.faults.shutdowns import has_landed_at_entrance
+from tilemesh.runtime.faults.shutdowns import find_landing_entrance
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
 from tilemesh.runtime.lost_maps import save_lost_map
 from tilemesh.runtime.mission import Mission
@@ -189,12 +189,10 @@ class FaultInjector:
             self._driver.kill_node(node_id)
         if node_id in self._hosted_ids:
             name, t = mission.names[node_id], mission.plan.get_radio_end_s(node_id)
-            is_at_entrance = has_landed_at_entrance(
-                mission.world, mission.directory, node_id, name, t
-            )
-            self.shutdowns.append(ShutdownRecord(name, t, is_at_entrance))
+            entrance = find_landing_entrance(mission.world, mission.directory, node_id, name, t)
+            self.shutdowns.append(ShutdownRecord(name, t, entrance))
             directory = mission.directory.get_node_directory(name)
-            if not is_at_entrance and directory.exists():
+            if entrance is None and directory.exists():
                 _remove_directory(directory)
 
     def _begin_fault(self, index: int) -> None:

@@ -11,10 +11,13 @@ from tilemesh.world.world import World
 _MAX_ENTRANCE_DISTANCE_M: Final = 3.0
 
 
-def has_landed_at_entrance(
+def find_landing_entrance(
     world: World, directory: RunDirectory, node_id: int, name: str, t: float
-) -> bool:
+) -> int | None:
+    """Return the number of the entrance at which the drone has landed, if there is one."""
     legs = read_legs(world, directory, node_id, name)
     motion = legs[-1] if legs else world.flight_plan.flights[node_id]
-    distance_m = min(math.dist(motion.get_position(t), entrance) for entrance in world.entrances)
-    return motion.get_phase(t) is FlightPhase.LANDED and distance_m <= _MAX_ENTRANCE_DISTANCE_M
+    distances_m = [math.dist(motion.get_position(t), entrance) for entrance in world.entrances]
+    if motion.get_phase(t) is not FlightPhase.LANDED or min(distances_m) > _MAX_ENTRANCE_DISTANCE_M:
+        return None
+    return distances_m.index(min(distances_m))

@@ -94,7 +94,7 @@ class ArchiveProgress(ApiModel):
 
     entry_count: int
     pending_count: int
-    """Entries that are known to exist, and are not archived yet."""
+    """Entries that are known to exist, and tiles of a checkpoint, that are not archived yet."""
     size_bytes: int
     is_complete: bool
     """Every shard has closed, and all of its log is archived."""
