@@ -5,7 +5,7 @@ from pathlib import Path
 import numpy as np
 import trimesh
 
-from testbed.hazard_buildings import create_box
+from testbed.hazard_buildings import create_box, create_deck
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import group_views_by_tile, read_tablet_views
@@ -20,10 +20,19 @@ CHANGE_S = 50
 
 
 def create_hall(floor_m, boxes=()):
-    """Return a hall whose floor is `floor_m` above the bottom of the grid."""
+    """Return a hall whose floor is `floor_m` above the bottom of the grid.
+
+    A box whose top is under its bottom is floor that has sunk.
+    """
     x, y, z = LENGTH_M, WIDTH_M, floor_m + HEIGHT_M
-    room = create_box(0.2, 0.2, floor_m, x - 0.2, y - 0.2, z)
-    mesh = trimesh.util.concatenate([room, *(create_box(*box) for box in boxes)])
+    pits = [box for box in boxes if box[5] < box[2]]
+    bottom_m = min([floor_m, *(box[5] for box in pits)])
+    parts = [create_box(0.2, 0.2, bottom_m, x - 0.2, y - 0.2, z)]
+    parts += [create_box(*box) for box in boxes if box not in pits]
+    if pits:
+        holes = [(*box[:2], *box[3:5]) for box in pits]
+        parts += create_deck((0.2, 0.2, x - 0.2, y - 0.2), bottom_m, floor_m, holes)
+    mesh = trimesh.util.concatenate(parts)
     return Building(
         np.array(mesh.vertices, np.float32),
         np.array(mesh.faces, np.int32),
@@ -76,5 +85,6 @@ def measure_moved_fraction(triangles, box, floor_m):
     low, high = np.array([x0, y0]) + 0.3, np.array([x1, y1]) - 0.3
     is_inside = ((centers[:, :2] > low) & (centers[:, :2] < high)).all(axis=1) & (sign * areas > 0)
     offsets_m = sign * (centers[:, 2] - level_m)
-    is_moved = is_inside & (-(top_m - bottom_m) / 2 < offsets_m) & (offsets_m < 0.1)
+    offsets_m *= np.sign(top_m - bottom_m)
+    is_moved = is_inside & (-abs(top_m - bottom_m) / 2 < offsets_m) & (offsets_m < 0.1)
     return abs(areas[is_moved].sum()) / np.prod(high - low)

@@ -4,12 +4,18 @@ from types import SimpleNamespace
 
 import numpy as np
 
+from tilemesh.model.field.site_codes import SiteCodes
+from tilemesh.model.field.views import TileView
 from tilemesh.nodes.tablet.store import MapLayout, StoredView
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import Quality
 from tilemesh.viewer.changes import ChangeLog
 
 LAYOUT = MapLayout(TileGrid((0, 0, 0), (1, 1, 2)), (0, 3), (1, 1, 1), (0, 0), 0)
+
+
+def create_view(cells):
+    return TileView(Quality.GEOMETRY, SiteCodes(cells.tobytes()))
 
 
 def create_log(monkeypatch, *removals):
@@ -19,7 +25,7 @@ def create_log(monkeypatch, *removals):
     """
     monkeypatch.setattr(
         "tilemesh.viewer.changes.SceneModel.decode_view",
-        lambda _, cells, quality: SimpleNamespace(cells=cells),
+        lambda _, cells, quality: create_view(cells),
     )
     views = []
     for sequence, (t, tile, side) in enumerate([(1, 0, 0), (1, 1, 0), *removals], 1):

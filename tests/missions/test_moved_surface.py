@@ -1,4 +1,4 @@
-"""In a flown mission, fallen slabs and a sagging ceiling reach the tablet."""
+"""In a flown mission, fallen slabs and a sagging ceiling reach the tablet, which announces them."""
 
 import numpy as np
 import pytest
@@ -11,6 +11,8 @@ from testbed.missions.moved_surface import (
     read_level_triangles,
 )
 from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.viewer.archive import find_tablet_directory
+from tilemesh.viewer.tablet_map import TabletMap
 
 
 @pytest.mark.parametrize(("seed", "thickness_m"), [(101, 0.1), (102, 0.2)])
@@ -25,3 +27,10 @@ def test_patrols_map_surface_that_has_moved(tmp_path, seed, thickness_m):
     fractions = [min(measure_moved_fraction(after, box, floor_m), 1) for box in boxes]
     assert min(fractions) > 0.5
     assert np.mean(fractions) > 0.8
+    tablet_map = TabletMap(find_tablet_directory(tmp_path / "run"))
+    assert tablet_map.list_changes(tablet_map.archive.read_snapshot(CHANGE_S)) == []
+    changes = tablet_map.list_changes(tablet_map.archive.read_snapshot())
+    centers = [np.mean([c.minimum, c.maximum], axis=0) for c in changes if c.kind == "moved"]
+    is_inside = np.array([[all(b[:2] < c) and all(c < b[3:5]) for b in boxes] for c in centers])
+    assert is_inside.any(axis=1).all()
+    assert is_inside.any(axis=0).sum() >= 2

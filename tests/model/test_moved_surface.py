@@ -88,14 +88,38 @@ def test_slab_or_sagging_ceiling_replaces_the_old_surface(seed, is_read_late):
     assert measure_slab_area(state, z, face_z, xs=xs, ys=ys) > 0.8
 
 
+def create_sunken_floor(z, depth_m):
+    xs, ys = (-1, *SLAB_XS, 5), (-1, *SLAB_YS, 5)
+    return create_sides(SLAB_XS, SLAB_YS, (z - depth_m, z)) + [
+        [(x, y, z - depth_m * (i == j == 1)) for x in xs[i : i + 2] for y in ys[j : j + 2]]
+        for i, j in np.ndindex(3, 3)
+    ]
+
+
+@pytest.mark.parametrize("z", 0.5 + np.arange(8) / 80)
+def test_floor_that_sinks_by_10_cm_is_not_drawn_as_a_rise_around_it(z):
+    """The heights cover one step of a view."""
+    _, state = map_plane(z, z + 1.4)
+    for time_s in (100, 130):
+        state = write_store(observe(create_sunken_floor(z, 0.1), time_s, z + 1.4, state), state)
+    centers, areas = measure_triangles(MODEL, state, Quality.FULL)
+    assert areas[centers[:, 2] > z + 0.045, 2].sum() < 1
+    assert measure_slab_area(state, z, z - 0.1) > 0.5
+
+
+@pytest.mark.parametrize("z", 0.5 + np.arange(4) / 40)
+def test_slab_is_found_under_a_height_error_that_hides_its_rise(z):
+    scene, state = map_plane(z, z + 1.4)
+    scene += create_slab(z, z + 0.1)
+    for time_s in (100, 130):
+        state = write_store(observe(scene, time_s, z + 1.4, state, height_error_m=-0.1), state)
+    assert measure_slab_area(state, z, z + 0.1) > 0.7
+
+
 @pytest.mark.parametrize("z", [0.52, 0.65, 0.78, 0.91])
 def test_sunken_floor_replaces_the_old_surface(z):
     _, state = map_plane(z, z + 1.4)
-    xs, ys = (-1, *SLAB_XS, 5), (-1, *SLAB_YS, 5)
-    scene = create_sides(SLAB_XS, SLAB_YS, (z - 0.2, z)) + [
-        [(x, y, z - 0.2 * (i == j == 1)) for x in xs[i : i + 2] for y in ys[j : j + 2]]
-        for i, j in np.ndindex(3, 3)
-    ]
+    scene = create_sunken_floor(z, 0.2)
     state = write_store(observe(scene, 100, z + 1.4, state), state)
     assert measure_area(state, (1.4, 1.3, z - 0.1), (2.7, 2.8, z + 0.1)) < 0.1
     state = write_store(observe(scene, 130, z + 1.4, state), state)

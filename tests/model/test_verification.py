@@ -134,6 +134,14 @@ def test_low_ceiling_limits_the_verdict(height_m, expected):
     assert not (values == Verdict.FLAT).any()
 
 
+@pytest.mark.parametrize("seed", range(3))
+def test_edge_of_a_low_ceiling_that_is_seen_only_from_below_limits_the_pixel_under_it(seed):
+    ceiling = [[(x, y, FLOOR_M + 1.78) for x in (-4, 2.03) for y in (-4, 8)]]
+    values = np.array(list(fly_around(DECK + ceiling, seed, heights_m=(0.6, 0.9, 1.1))))
+    assert not np.isin(values[:, :9], (Verdict.FLAT, Verdict.UNEVEN)).any()
+    assert (values[-1, 11:] == Verdict.FLAT).mean() > 0.8
+
+
 def test_floor_that_is_seen_from_below_or_from_afar_is_not_verified():
     assert not mark_ever_verified([create_floor(2.0)], 0, z=0).any()
     assert not mark_ever_verified(DECK, 0, radii_m=(7.7, 8)).any()

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from testbed.viewer.change_logs import LAYOUT, create_log
+from testbed.viewer.change_logs import LAYOUT, create_log, create_view
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.protocol.geometry import CELL_OCCUPIED, CELL_UNKNOWN
@@ -117,7 +117,7 @@ def test_records_restore_the_changes_that_still_hold(monkeypatch, is_repaired):
     assert {change.kind for change in expected} == {"gone", "debris"}
     backup, wiped_backup = ChangeBackup(LAYOUT), ChangeBackup(LAYOUT)
     for view in views:
-        backup.record_cells(view.t, view.tile, view.data)
+        backup.record_view(view.t, view.tile, create_view(view.data))
     backup.poll(b"")
     backup.write_registers(registers := Registers(), Writer(random.Random(0)))
     wiped_backup.read_registers(registers)

@@ -83,7 +83,7 @@ def load_surface_kernels() -> None:
     samples = TileSamples().patches
     mark_duplicates(samples, patches, samples, 0)
     transfer_samples(samples, patches, 0)
-    add_residuals(patches, samples, 1, 0, convert_to_mask(0))
+    add_residuals(patches, samples, 1, 0, convert_to_mask(0), patches)
     match_replacements(patches, samples)
 
 

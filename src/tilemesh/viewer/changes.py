@@ -6,6 +6,7 @@ import threading
 from collections import defaultdict
 from typing import Final
 
+from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.changes import CellHistory, Change, find_changes
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus
@@ -19,6 +20,7 @@ _BLANK_STATE: Final = -math.inf, CellHistory.create_blank()
 class _TileHistory:
     def __init__(self) -> None:
         self.version = 0
+        self.view: TileView | None = None
         self.states = [_BLANK_STATE]
         """Each with the arrival of its view."""
 
@@ -50,10 +52,12 @@ class ChangeLog:
     def _record_view(self, view: StoredView) -> None:
         self._sequence = view.sequence
         history = self._histories[view.tile]
-        if view.version > history.version:
-            history.version = view.version
-            cells = self._model.decode_view(view.data, view.quality).cells
-            history.states.append((view.t, history.states[-1][1].add_cells(view.t, cells)))
+        if view.version >= history.version:
+            decoded = self._model.decode_view(view.data, view.quality)
+            if view.version > history.version:
+                state = history.states[-1][1].add_view(view.t, decoded, history.view)
+                history.states.append((view.t, state))
+            history.version, history.view = view.version, decoded
 
     def _find_changes(self, at_s: float, status: SwarmStatus) -> list[Change]:
         states = {tile: history.find_state(at_s) for tile, history in self._histories.items()}

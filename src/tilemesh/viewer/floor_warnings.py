@@ -14,7 +14,11 @@ from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 _MAX_CHANGE_COUNT: Final = 3
 _MAX_RECORD_AGE_S: Final = 5.0
 """A running tablet stores a status every second."""
-_CHANGE_TEXTS: Final = {"gone": "mapped surface are gone", "debris": "new debris"}
+_CHANGE_TEXTS: Final = {
+    "gone": "mapped surface are gone",
+    "debris": "new debris",
+    "moved": "floor or ceiling have moved",
+}
 
 
 def find_gap_start(snapshot: Snapshot) -> float | None:

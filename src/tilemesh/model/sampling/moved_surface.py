@@ -16,6 +16,7 @@ from tilemesh.model.field.layout import (
     AXIS_DOWN,
     AXIS_UP,
     CELL_COUNT,
+    CELL_POSITIONS,
     CELL_UNITS,
     LAYER_TOLERANCE,
     MAX_DISTANCE,
@@ -49,6 +50,7 @@ _MIN_OFFSET: Final = 66
 _MAX_VIEW_ERROR: Final = 54
 _MIN_OUTER: Final = 6
 """With noise, the residuals of a floor and of a slab of 0.1 m on it stay within these two."""
+_MAJORITY_FACTOR: Final = 2
 _MIN_STEP: Final = 38
 _LEVEL_TOLERANCE: Final = 16
 _MIN_LEVEL_COUNT: Final = 5
@@ -116,7 +118,42 @@ def _is_level(patches: Records, index: int, other: int) -> bool:
 
 
 @compile_kernel
-def _detect_move(patches: Records, indices: Shorts, index: int, min_offset: int) -> tuple[int, int]:
+def _count_sides(plane: Records, record: Record, limit: int) -> tuple[int, int]:
+    """Count the patches in the plane of `record` whose residual is under and over `limit`."""
+    direction, cell = divmod(as_int(record["key"]) // PATCH_COUNT, CELL_COUNT)
+    layer, inner_count, outer_count = CELL_POSITIONS[cell, direction // 2], 0, 0
+    for other in plane:
+        other_direction, cell = divmod(as_int(other["key"]) // PATCH_COUNT, CELL_COUNT)
+        if (
+            other_direction == direction
+            and CELL_POSITIONS[cell, direction // 2] == layer
+            and abs(other["distance"] - record["distance"]) <= _LEVEL_TOLERANCE
+            and 2 * _get_weight(other) >= _MIN_WEIGHT
+        ):
+            inner_count += other["residual"] < limit
+            outer_count += other["residual"] >= limit
+    return inner_count, outer_count
+
+
+@compile_kernel
+def _is_inner_moved(
+    plane: Records, record: Record, inner: int, outer: int, pose_error: int
+) -> bool:
+    """Return whether the side of a step with the residual `inner` has moved, and not `outer`.
+
+    The errors of the view and the pose can put either side nearer to 0. Where they explain both,
+    the side that most of the plane agrees with has stayed. In doubt, a slab has fallen.
+    """
+    if inner < -_MAX_VIEW_ERROR - pose_error or outer < _MIN_OUTER - pose_error:
+        return True
+    inner_count, outer_count = _count_sides(plane, record, (inner + outer) // 2)
+    return outer <= _MAX_VIEW_ERROR + pose_error and outer_count > _MAJORITY_FACTOR * inner_count
+
+
+@compile_kernel
+def _detect_move(
+    patches: Records, indices: Shorts, index: int, pose_error: int, plane: Records
+) -> tuple[int, int]:
     """Return 1 or -1 if an area that has moved out or in starts at a patch, and otherwise 0.
 
     Also return the residual at which that area ends.
@@ -124,6 +161,7 @@ def _detect_move(patches: Records, indices: Shorts, index: int, min_offset: int)
     residual, sign, limit = as_int(patches[index]["residual"]), 0, 0
     if residual > LAYER_TOLERANCE:
         return 1, LAYER_TOLERANCE
+    min_offset = _MIN_OFFSET + pose_error
     if abs(residual) > min_offset:
         sign = 1 if residual > 0 else -1
         limit = sign * (min_offset - _LEVEL_TOLERANCE)
@@ -137,16 +175,14 @@ def _detect_move(patches: Records, indices: Shorts, index: int, min_offset: int)
             or abs(residual - other) < _MIN_STEP
         ):
             continue
-        # The outer side has moved, unless the map's error cannot explain the inner one.
-        is_inner_moved = (
-            min(residual, other) < -_MAX_VIEW_ERROR or max(residual, other) < _MIN_OUTER
-        )
         far = _find_neighbor(patches, indices, near, u_step, v_step)
         behind = _find_neighbor(patches, indices, index, -u_step, -v_step)
         is_step = _is_level(patches, near, far) and _is_level(patches, index, behind)
-        if is_step and is_inner_moved == (residual < other):
-            sign, limit = -1 if is_inner_moved else 1, (residual + other) // 2
-            limit = sign * max(sign * limit, -_MIN_OUTER)  # It bounds the error of `set_distances`.
+        inner, outer = min(residual, other), max(residual, other)
+        if is_step and (residual < other) == _is_inner_moved(
+            plane, patches[index], inner, outer, pose_error
+        ):
+            sign, limit = -1 if residual < other else 1, (residual + other) // 2
     level_count = -1
     for offset in range(9 if sign else 0):
         other = _find_neighbor(patches, indices, index, offset // 3 - 1, offset % 3 - 1)
@@ -176,11 +212,17 @@ def _flag_area(patches: Records, indices: Shorts, index: int, sign: int, limit: 
 
 @compile_kernel
 def add_residuals(
-    patches: Records, samples: Records, weight_limit: int, pose_error: int, thin_mask: CellMask
+    patches: Records,
+    samples: Records,
+    weight_limit: int,
+    pose_error: int,
+    thin_mask: CellMask,
+    plane: Records,
 ) -> int:
     """Average `samples` into the mapped `patches`, flag the moved ones, and return the operations.
 
     Each patch gains at most `weight_limit`. `pose_error` bounds the error that `samples` share.
+    `plane` is `patches`, with any level ones of the tiles around.
     """
     indices, sums = _index_patches(patches), np.zeros((len(patches), 2), np.int32)
     for sample in samples:
@@ -202,7 +244,7 @@ def add_residuals(
     test_count = int(is_tested.sum())
     for index in range(len(patches)):
         if is_tested[index] and _MIN_WEIGHT <= patches[index]["weight"] < MOVED_OUT:
-            sign, limit = _detect_move(patches, indices, index, _MIN_OFFSET + pose_error)
+            sign, limit = _detect_move(patches, indices, index, pose_error, plane)
             if sign:
                 test_count += _flag_area(patches, indices, index, sign, limit)
     record_operations = RECORD_OPERATIONS * (len(patches) + len(samples))

@@ -22,6 +22,7 @@ from tilemesh.model.field.cell_sets import (
 from tilemesh.model.field.layout import (
     CELL_COUNT,
     CELL_UNITS,
+    FIRST_LEVEL_KEY,
     FREE_CELL_AREA_M2,
     MAX_WEIGHT,
     PATCH_AREA_M2,
@@ -284,7 +285,7 @@ class SampleStore:
         thin_mask = convert_to_mask(view.thin_cells)
         self._recent_frames.replay_votes(tile, patches, patches, _NO_FLAGS.copy(), thin_mask)
         self._crossings.contradict_patches(tile, patches, mapped_tile.NO_PATCHES, buffer.patches)
-        self._add_residuals(patches, buffer.patches, MAX_WEIGHT, thin_mask)
+        self._add_residuals(tile, patches, buffer.patches, MAX_WEIGHT, thin_mask)
         is_moved = patches["weight"] >= MOVED_OUT
         return bool((self._build_coverage(MappedTile(patches))[1] | is_moved).any())
 
@@ -309,7 +310,7 @@ class SampleStore:
             patches["drop_score"][is_doubted] = 0  # Unverified floor has nothing to lose.
         mapped_tile.inherit_residuals(patches, entry.patches)
         is_counted = np.isin(buffer.patches["key"], patches["key"][patches["weight"] > 0])
-        self._add_residuals(patches, buffer.patches[~is_counted], MAX_WEIGHT, thin_mask)
+        self._add_residuals(tile, patches, buffer.patches[~is_counted], MAX_WEIGHT, thin_mask)
         self._cache.replace_patches(entry, patches)
         mapped, is_contradicted = self._build_coverage(entry)
         is_known = view.codes.cells != CELL_UNKNOWN
@@ -467,7 +468,9 @@ class SampleStore:
     def _add_samples(self, tile: int, samples: Records) -> bool:
         """Buffer the samples that the map does not make redundant; return False if none."""
         entry = self._cache.open_tile(tile)
-        self._add_residuals(entry.patches, samples, FRAME_WEIGHT_LIMIT, self._build_thin_mask(tile))
+        self._add_residuals(
+            tile, entry.patches, samples, FRAME_WEIGHT_LIMIT, self._build_thin_mask(tile)
+        )
         if not self._keep_redundant:
             mapped, _ = self._build_coverage(entry)
             mapped.reshape(-1)[entry.patches["key"][entry.patches["weight"] >= MOVED_OUT]] = (
@@ -483,13 +486,26 @@ class SampleStore:
         return True
 
     def _add_residuals(
-        self, patches: Records, samples: Records, weight_limit: int, thin_mask: CellMask
+        self, tile: int, patches: Records, samples: Records, weight_limit: int, thin_mask: CellMask
     ) -> None:
-        if len(patches) and len(samples):
-            pose_error = int(self.pose_error_m / self._grid.cell_m * CELL_UNITS)
-            self._charge_operations(
-                moved_surface.add_residuals(patches, samples, weight_limit, pose_error, thin_mask)
-            )
+        if not (len(patches) and len(samples)):
+            return
+        pose_error = int(self.pose_error_m / self._grid.cell_m * CELL_UNITS)
+        add_residuals = moved_surface.add_residuals
+        operation_count = add_residuals(
+            patches, samples, weight_limit, pose_error, thin_mask, patches
+        )
+        if patches["weight"].max() >= MOVED_OUT:  # Decide again which side of a step has moved.
+            (x, y, z), (width, depth, _) = self._grid.get_tile_index(tile), self._grid.shape
+            others = [
+                self._cache.get_open_patches(self._grid.get_tile_id(i, j, z))
+                for i, j in itertools.product(range(x - 1, x + 2), range(y - 1, y + 2))
+                if (i, j) != (x, y) and 0 <= i < width and 0 <= j < depth
+            ]
+            plane = np.concatenate([patches, *(p[p["key"] >= FIRST_LEVEL_KEY] for p in others)])
+            operation_count += add_residuals(patches, samples, 0, pose_error, thin_mask, plane)
+            operation_count += moved_surface.RECORD_OPERATIONS * len(plane)
+        self._charge_operations(operation_count)
 
     def _match_replacements(self, entry: MappedTile, buffer: TileSamples) -> Integers:
         if not (entry.patches["weight"] >= MOVED_OUT).any():

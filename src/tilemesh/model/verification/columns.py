@@ -68,6 +68,8 @@ _NEIGHBOR_DTYPE: Final = np.dtype(
         ("is_floor", np.bool_),
         ("is_whole", np.bool_),
         ("is_hit", np.bool_),
+        ("is_overhung", np.bool_),
+        ("is_low", np.bool_),
     ]
 )
 _WHOLE_SCORE: Final = -2 * GAP_UNITS
@@ -144,7 +146,7 @@ def _read_neighbors(window: Window, x: int, y: int, z: float, neighbors: Records
         if max(abs(dx), abs(dy)) != ring:
             continue
         neighbor = neighbors[i, j]
-        neighbor.is_floor = neighbor.is_hit = False
+        neighbor.is_floor = neighbor.is_hit = neighbor.is_overhung = neighbor.is_low = False
         parent = neighbors[i - np.sign(dx) * (abs(dx) == ring), j - np.sign(dy) * (abs(dy) == ring)]
         diagonal = neighbors[i - np.sign(dx), j - np.sign(dy)]
         if ring and not (parent.is_floor and diagonal.is_floor):
@@ -155,6 +157,9 @@ def _read_neighbors(window: Window, x: int, y: int, z: float, neighbors: Records
         other = window.columns[page, (x + dx) % TILE_PIXELS, (y + dy) % TILE_PIXELS]
         neighbor.z, neighbor.gap_score = other.z, other.gap_score
         neighbor.is_hit = get_least_sweeps(other, SLICE_COUNT - 1) < HIT_SWEEPS
+        is_clear_below = min(other.sweeps[0], other.sweeps[1]) > 0
+        neighbor.is_overhung = is_clear_below and neighbor.is_hit
+        neighbor.is_low = is_clear_below and other.sweeps[SLICE_COUNT - 1] < HIT_SWEEPS
         is_wall = other.is_wall and get_least_sweeps(other, SLICE_COUNT) < 0
         is_wall &= ring > 0 and other.gap_score <= MAX_GAP_SCORE
         is_open = other.edge_score > MAX_GAP_SCORE and other.central_count <= _MIN_CENTRAL_COUNT
@@ -193,17 +198,21 @@ def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Rec
         return 0
     if not (_read_neighbors(window, x, y, float(column.z), neighbors) and _is_solid(neighbors)):
         return 0
-    is_stepped = is_x_hit = is_y_hit = False
+    is_stepped = is_x_hit = is_y_hit = is_low = False
     for i, j in np.ndindex(3, 3):
         other = neighbors[MARGIN_PIXELS - 1 + i, MARGIN_PIXELS - 1 + j]
         is_x_hit, is_y_hit = (
             is_x_hit or (other.is_hit and j == 1),
             is_y_hit or (other.is_hit and i == 1),
         )
+        # The edge of a ceiling or a beam can reach into this pixel with no return from its face.
+        if other.is_overhung:
+            return 0
+        is_low |= other.is_low
         is_stepped |= other.is_floor and abs(other.z - column.z) > _MAX_FLAT_RISE_M
     if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
         return 0
-    if top_sweeps < 0:
+    if top_sweeps < 0 or is_low:
         return _LOW
     return _UNEVEN if is_stepped or column.relief_score > 0 else _FLAT
 

@@ -11,9 +11,8 @@ from contextlib import suppress
 from typing import Final
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
+from tilemesh.model.field.views import TileView
 from tilemesh.nodes.tablet.changes import CellHistory, find_changes
 from tilemesh.nodes.tablet.store import ChangedCell, MapLayout
 from tilemesh.replication.registers.writes import Namespace, Registers, Writer
@@ -25,6 +24,7 @@ class ChangeBackup:
     def __init__(self, layout: MapLayout) -> None:
         self._layout = layout
         self._histories = defaultdict[int, CellHistory](CellHistory.create_blank)
+        self._views: dict[int, TileView] = {}
         self._pending_counts = Counter[int]()
         """By tile, the cells that have changed since the last search around it."""
         self.changed_cells: dict[int, list[ChangedCell]] = {}
@@ -36,9 +36,10 @@ class ChangeBackup:
     def has_history(self, tile: int) -> bool:
         return tile in self._histories
 
-    def record_cells(self, t: float, tile: int, cells: NDArray[np.uint8]) -> None:
+    def record_view(self, t: float, tile: int, view: TileView) -> None:
         history = self._histories[tile]
-        self._histories[tile] = new_history = history.add_cells(t, cells)
+        self._histories[tile] = new_history = history.add_view(t, view, self._views.get(tile))
+        self._views[tile] = view
         is_new = new_history.mark_changed_cells() & ~history.mark_changed_cells()
         if count := int(is_new.sum()):
             self._pending_counts[tile] += count

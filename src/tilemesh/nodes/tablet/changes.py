@@ -1,4 +1,4 @@
-"""Finds where mapped surface has disappeared or debris has appeared, from the tiles' cells.
+"""Finds where mapped surface has disappeared or moved, or debris has appeared, from tiles' views.
 
 Mapping itself changes single cells at every edge, so only a compact area or a hole amid a slab
 counts as a change (journal/tablet/decisions/viewer-changes.md).
@@ -13,6 +13,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
+from tilemesh.model.field.views import TileView
+from tilemesh.nodes.tablet.moved_cells import mark_moved_cells
 from tilemesh.nodes.tablet.store import CellChange, ChangedCell, MapLayout
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
 from tilemesh.protocol.pose_error import UNCERTAINTY_UNIT_M
@@ -33,6 +35,8 @@ _MAX_DEBRIS_HEIGHT_M: Final = 1.8
 _MIN_SIDE_LAYER_COUNT: Final = 2
 """A rail that is found late fills only one."""
 
+_Kind = Literal["gone", "debris", "moved"]
+_KINDS: Final[dict[int, _Kind]] = {CellChange.FILLED: "debris", CellChange.MOVED: "moved"}
 _Mask = NDArray[np.bool_]
 _Times = NDArray[np.float32]
 
@@ -47,8 +51,8 @@ class Change:
     area_m2: float
     t: float
     """The mission time at which the area last grew by 2 m², or by half, on the tablet."""
-    kind: Literal["gone", "debris"] = "gone"
-    """Mapped surface has become free space, or free space has become surface."""
+    kind: _Kind = "gone"
+    """Mapped surface has become free space or has moved, or free space has become surface."""
     z_m: float = 0.0
     """The median height of the tops of its cells."""
 
@@ -62,14 +66,18 @@ class CellHistory(NamedTuple):
     first_free_s: _Times
     freed_s: _Times
     """Since when each cell that was once occupied is free, or NaN."""
+    moved_s: _Times
+    """When the floor or ceiling in each cell last moved, or NaN."""
 
     @classmethod
     def create_blank(cls, shape: Sequence[int] = TILE_CELLS) -> "CellHistory":
-        times_s = (np.full(shape, t, np.float32) for t in (np.inf, np.inf, np.nan))
+        times_s = (np.full(shape, t, np.float32) for t in (np.inf, np.inf, np.nan, np.nan))
         return cls(np.zeros(shape, np.uint8), *times_s)
 
-    def add_cells(self, t: float, cells: NDArray[np.uint8]) -> "CellHistory":
-        """Return the history after a view with `cells` has arrived at `t`."""
+    def add_view(self, t: float, view: TileView, previous: TileView | None) -> "CellHistory":
+        """Return the history after `view` has arrived at `t`, and replaced `previous`."""
+        cells, is_stable = view.cells, self.occupied_s <= t - _MIN_SMALL_LIFETIME_S
+        is_moved = previous is not None and is_stable.any() and mark_moved_cells(view, previous)
         is_free, time_s = cells == CELL_FREE, np.float32(t)
         is_freed = is_free & (self.occupied_s <= t - _MIN_LIFETIME_S)
         occupied_s = np.where(is_free & ~is_freed, np.float32(np.inf), self.occupied_s)
@@ -77,6 +85,7 @@ class CellHistory(NamedTuple):
             np.where(cells == CELL_OCCUPIED, np.minimum(occupied_s, time_s), occupied_s),
             np.where(is_free, np.minimum(self.first_free_s, time_s), self.first_free_s),
             np.where(is_freed, np.fmin(self.freed_s, time_s), np.float32(np.nan)),
+            np.where(is_moved & is_stable, time_s, self.moved_s),
         )
         # The viewer keeps every state of a tile, so unchanged arrays are shared.
         pairs = zip(self[1:], arrays, strict=True)
@@ -86,20 +95,24 @@ class CellHistory(NamedTuple):
     def restore_changes(self, changed_cells: Sequence[ChangedCell]) -> "CellHistory":
         """Return the history with those of `changed_cells` that it lacks, and that still hold."""
         cells = self.cells.ravel()
-        occupied_s, first_free_s, freed_s = (array.flatten() for array in self[1:])
+        occupied_s, first_free_s, freed_s, moved_s = arrays = [a.flatten() for a in self[1:]]
         for index, change, t in changed_cells:
-            if change is CellChange.FILLED:
+            if change is CellChange.MOVED:
+                moved_s[index] = np.fmax(moved_s[index], t)
+            elif change is CellChange.FILLED:
                 if cells[index] == CELL_OCCUPIED and first_free_s[index] > t:
                     first_free_s[index], occupied_s[index] = -np.inf, t
             elif cells[index] == CELL_FREE and np.isnan(freed_s[index]):
                 is_stable = change is CellChange.FREED_STABLE
                 freed_s[index] = t
                 occupied_s[index] = -np.inf if is_stable else t - _MIN_LIFETIME_S
-        times_s = (array.reshape(TILE_CELLS) for array in (occupied_s, first_free_s, freed_s))
+        times_s = (array.reshape(TILE_CELLS) for array in arrays)
         return CellHistory(self.cells, *times_s)
 
     def mark_changed_cells(self) -> _Mask:
-        return np.asarray(np.isfinite(self.freed_s) | self.mark_filled_cells())
+        return np.asarray(
+            np.isfinite(self.freed_s) | np.isfinite(self.moved_s) | self.mark_filled_cells()
+        )
 
     def mark_filled_cells(self) -> _Mask:
         was_free = self.first_free_s <= self.occupied_s - _MIN_SMALL_LIFETIME_S
@@ -149,6 +162,11 @@ def find_changes(
                 changes = np.where(is_stable[cells], CellChange.FREED_STABLE, CellChange.FREED)
                 positions = np.transpose(cells) + first_cell
                 yield _describe_area(layout, floor, positions, changes, history.freed_s[cells])
+        for cells, columns in _list_areas(np.isfinite(history.moved_s), layers, False):
+            if len(columns[0]) >= _MIN_COLUMN_COUNT:
+                changes = np.full(len(cells[0]), CellChange.MOVED)
+                positions = np.transpose(cells) + first_cell
+                yield _describe_area(layout, floor, positions, changes, history.moved_s[cells])
         elevations_m = heights_m[layers] - layout.floor_levels_m[floor]
         layers = layers[(elevations_m > grid.cell_m) & (elevations_m <= _MAX_DEBRIS_HEIGHT_M)]
         # Tall debris shows only its sides, which are one column thick.
@@ -232,7 +250,7 @@ def _describe_area(
     (x0, y0), (x1, y1) = (corners * grid.cell_m + grid.origin[:2]).tolist()
     count = len(column_times_s)
     t = round(sorted(column_times_s.values())[max(count - _MIN_COLUMN_COUNT, count // 2)], 1)
-    kind: Final = "debris" if changes[0] == CellChange.FILLED else "gone"
+    kind = _KINDS.get(int(changes[0]), "gone")
     z_m = round(grid.origin[2] + (float(np.median(positions[:, 2])) + 1) * grid.cell_m, 2)
     return Change(floor, (x0, y0), (x1, y1), count * grid.cell_m**2, t, kind, z_m), changed_cells
 

@@ -326,9 +326,9 @@ class Tablet(MeshNode):
         row = self._store.newest_views.get(tile)
         if row and not self._changes.has_history(tile):
             with suppress(MalformedDataError):
-                cells = self._context.model.decode_view(row.data, row.quality).cells
-                self._changes.record_cells(row.t, tile, cells)
-        self._changes.record_cells(now, tile, view.cells)
+                stored_view = self._context.model.decode_view(row.data, row.quality)
+                self._changes.record_view(row.t, tile, stored_view)
+        self._changes.record_view(now, tile, view)
 
     def _record_view(self, tile: int, view: TileView) -> None:
         """Let a subclass follow the stored views."""

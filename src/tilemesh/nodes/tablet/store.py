@@ -126,6 +126,8 @@ class CellChange(IntEnum):
     FREED_STABLE = 1
     """The cell had been occupied for long enough to count in a small area too."""
     FILLED = 2
+    MOVED = 3
+    """Its floor or ceiling has risen or sunk."""
 
 
 class ChangedCell(NamedTuple):

@@ -306,7 +306,7 @@ def get_status(
 def list_changes(
     tablet_map: MapDependency, snapshot: TileSnapshotDependency
 ) -> list[VersionedChange]:
-    """Where surface has gone or debris has appeared, as in a collapse. The latest comes first."""
+    """Where surface has gone or moved, or debris has appeared. The latest comes first."""
     grid, changes = tablet_map.grid, []
     for change in tablet_map.list_changes(snapshot):
         tiles = [

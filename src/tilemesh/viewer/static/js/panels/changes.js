@@ -1,4 +1,4 @@
-// A banner for vanished surface and new debris, which stays until the operator dismisses it.
+// A banner for vanished or moved surface and new debris, which stays until the operator dismisses it.
 
 import { getElement } from "../dom.js";
 import { formatArea, formatClock, formatFloors } from "../format.js";
@@ -67,12 +67,12 @@ export function startChanges() {
     const changes = listNewChanges();
     getElement("change-banner").hidden = !changes.length;
     if (!changes.length) return;
-    const debris = changes.filter(({ kind }) => kind === "debris");
-    const gone = changes.filter((change) => !debris.includes(change));
+    const selectKind = (kind) => changes.filter((change) => (change.kind ?? "gone") === kind);
     getElement("change-text").textContent =
       [
-        ...describeChanges(gone, "Changed", "of mapped surface are gone"),
-        ...describeChanges(debris, "New debris", "were free before"),
+        ...describeChanges(selectKind("gone"), "Changed", "of mapped surface are gone"),
+        ...describeChanges(selectKind("debris"), "New debris", "were free before"),
+        ...describeChanges(selectKind("moved"), "Moved", "of floor or ceiling have risen or sunk"),
       ].join(" ") +
       (changes.some(hasDrift) ? " Positions are uncertain there, which can also cause this." : "");
   });
