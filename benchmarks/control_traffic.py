@@ -13,9 +13,11 @@ import numpy as np
 
 from tilemesh.runtime.run_directory import RunDirectory
 
-COLUMNS = ("broadcast_B_s", "control_B_s", "sum_B_s", "replication_B_s", "table_kB")
+TABLES = ("neighbours", "routes", "paths", "positions", "broadcasts")
+COLUMNS = ("broadcast_B_s", "control_B_s", "sum_B_s", "replication_B_s", "table_kB", *TABLES)
 """Air bytes of beacons and broadcasts; of the `CONTROL` class, with retries and what is relayed;
-their sum; of log entries, configurations and their replies; and the mean size of the tables."""
+their sum; of log entries, configurations and their replies; and the mean size of the tables,
+in all and each."""
 
 
 def measure_node(directory, name, start_s, end_s):
@@ -36,7 +38,8 @@ def measure_node(directory, name, start_s, end_s):
 
     totals = sum(np.subtract(read_totals(b), read_totals(a)) for a, b in pairs)
     table_bytes = np.mean([record.status["mesh"].get("table_bytes", 0) for record in records])
-    return *(totals / duration_s), table_bytes / 1000
+    sizes = [[r.status["mesh"].get("tables", {}).get(key, 0) for key in TABLES] for r in records]
+    return *(totals / duration_s), table_bytes / 1000, *np.mean(sizes, axis=0) / 1000
 
 
 def measure_run(path, start_s, end_s):

@@ -393,6 +393,7 @@ class Mesh:
             "load": round(self.get_load(), 3),
             "memory_bytes": self.get_memory_bytes(),
             "table_bytes": self._table_bytes,
+            "tables": self._measure_tables(),
             "neighbour_count": len(self._neighbours.entries),
             "queues": self._buffer.get_queue_status(),
             "drops": dict(self._buffer.drops),
@@ -535,7 +536,15 @@ class Mesh:
         self._waiting_packets.clear()
         self._reroute_packets(now)
         self._router.reverse_paths.remove_expired(now)
+        self._table_bytes = sum(self._measure_tables().values())
+
+    def _measure_tables(self) -> dict[str, int]:
         neighbours, advertiser = self._neighbours, self._advertiser
-        tables = self._router, self._vector, neighbours, neighbours.destinations
-        beacon_tables = advertiser.directory, advertiser.replay_filter, advertiser.announcements
-        self._table_bytes = sum(table.get_memory_bytes() for table in (*tables, *beacon_tables))
+        return {
+            "neighbours": neighbours.get_memory_bytes(),
+            "routes": self._vector.get_memory_bytes() + neighbours.destinations.get_memory_bytes(),
+            "paths": self._router.get_memory_bytes(),
+            "positions": advertiser.directory.get_memory_bytes(),
+            "broadcasts": advertiser.replay_filter.get_memory_bytes()
+            + advertiser.announcements.get_memory_bytes(),
+        }

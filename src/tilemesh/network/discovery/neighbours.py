@@ -107,6 +107,11 @@ class NeighbourTable:
         """Return the cost from the neighbour of `entry` to its nearest tablet."""
         return min(self.get_offer(entry, tablet_id) for tablet_id in self._plan.tablet_ids)
 
+    def get_path_delay_s(self, entry: NeighbourEntry, destination: int) -> float:
+        """Return how long the feed queues from `entry` on; 0 unless `destination` is a tablet."""
+        delays_s = zip(self._plan.tablet_ids, entry.path_delays_s, strict=False)
+        return next((delay_s for tablet_id, delay_s in delays_s if tablet_id == destination), 0.0)
+
     def compute_beacon_interval(self, min_neighbour_count: int = 0) -> float:
         """Return the interval that keeps beacons to a fixed share of a listener's air time."""
         budget_bytes = _BEACON_BUDGET_BYTES * max(min_neighbour_count, len(self.entries))

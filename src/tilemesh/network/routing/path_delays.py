@@ -30,9 +30,8 @@ class PathDelays:
         """`gateway` is the next hop of a node that keeps no routes."""
         next_hop = self._vector.get_next_hop(tablet_id) if gateway is None else gateway
         entry = self._neighbours.entries.get(next_hop)
-        delays_s = entry.path_delays_s if entry else ()
-        index = self._context.plan.tablet_ids.index(tablet_id)
-        return self._waits_s[tablet_id] + (delays_s[index] if index < len(delays_s) else 0.0)
+        further_s = self._neighbours.get_path_delay_s(entry, tablet_id) if entry else 0.0
+        return self._waits_s[tablet_id] + further_s
 
     def list_delays_s(self) -> list[float]:
         return [self.get_delay_s(tablet_id) for tablet_id in self._waits_s]

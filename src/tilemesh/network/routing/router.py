@@ -31,6 +31,7 @@ from tilemesh.network.routing.distant_routes import (
     StationGuide,
 )
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import TrafficClass
 
 _SCOUT_ROUTE_LIMIT: Final = 256
 _SCOUT_ROUTE_BYTES: Final = 100
@@ -52,6 +53,9 @@ _MAX_LOAD_PENALTY: Final = 0.75
 _NEAR_COST: Final = 9 * HOP_COST // 4
 _MAX_NEAR_LOAD_PENALTY: Final = 3.0
 """Replaces that within `_NEAR_COST` of the destination, so that its neighbours share the load."""
+_PATH_DELAY_PENALTY: Final = 0.6
+"""Per second that the feed queues beyond a neighbour. It spreads the feed over parallel paths."""
+_MAX_PATH_PENALTY: Final = 3.0
 _RETURN_PENALTY: Final = 8.0
 _USUAL_SILENCE_S: Final = 0.8
 
@@ -263,4 +267,12 @@ class Router:
             is_near = self._vector.get_cost(packet.destination) <= _NEAR_COST
             max_penalty = _MAX_NEAR_LOAD_PENALTY if is_near else _MAX_LOAD_PENALTY
             penalty += load_penalty / (1 + load_penalty / max_penalty)
+            if packet.traffic_class == TrafficClass.FEED:
+                penalty += self._compute_path_penalty(packet.destination, entry)
         return penalty + delay_s / _HOP_DELAY_S + _RETURN_PENALTY * (link.peer == packet.upstream)
+
+    def _compute_path_penalty(self, destination: int, entry: NeighbourEntry) -> float:
+        """Delays are seconds old, so a random factor keeps all packets from moving at once."""
+        delay_s = self._neighbours.get_path_delay_s(entry, destination)
+        penalty = min(_MAX_PATH_PENALTY, _PATH_DELAY_PENALTY * delay_s)
+        return penalty and penalty * self._context.platform.random.uniform(0.5, 1.5)
