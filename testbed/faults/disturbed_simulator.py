@@ -222,6 +222,8 @@ class DisturbedSimulator(Simulator):
             node = self.nodes[node_id] = create_node(node_id, plan, platform, local_now)
             self._intercept_messages(node_id, node._mesh)
             self._intercept_fits(node._context.model)
+            if node_id in plan.scout_ids:
+                self._intercept_verdicts(node._verification)
             return node
 
         max_offset_s, uniform = self._case.max_clock_offset_s, self._random.uniform
@@ -242,6 +244,17 @@ class DisturbedSimulator(Simulator):
 
         model.fit_delta = wrap_fit(model.fit_delta, 1)
         model.appearance.create_delta = wrap_fit(model.appearance.create_delta, 2)
+
+    def _intercept_verdicts(self, writer):
+        """The writer compares its verdicts with the base itself, and the model only codes them."""
+        fit_delta = writer._fit_delta
+
+        def fit_and_record(now, tile, version, base):
+            if delta := fit_delta(now, tile, version, base):
+                self.checker.record_fit(delta.submit.payload, base)
+            return delta
+
+        writer._fit_delta = fit_and_record
 
     def _intercept_messages(self, node_id, mesh):
         send, handle_frame = mesh.send, mesh.handle_frame
