@@ -18,6 +18,7 @@ Write schedules, the feed and air time.
 | [scale](decisions/scale.md) | What broke at 1,000 drones and on real machines, and what stops 10,000 |
 | [node-review](decisions/node-review.md) | Check the nodes' memory accounting against `tracemalloc`, and test outcomes, not timings |
 | [pushed-feed](decisions/pushed-feed.md) | The pushed feed |
+| [congestion-price](decisions/congestion-price.md) | Pace views, reads and writes by one price; the lag's parts, and the feed's roofline |
 | [transit-evidence](decisions/transit-evidence.md) | Shed evidence from transit before it forces writes |
 
 ## Bugs

@@ -70,13 +70,36 @@ def test_small_gains_wait_while_the_tablet_accepts_no_refinements():
 
 
 @pytest.mark.parametrize("bytes_per_s", [100, 1000])
-def test_batch_waits_until_the_credit_has_paid_for_the_last_one(bytes_per_s):
-    queue, credit = create_queue([9]), CREDIT._replace(bytes_per_s=bytes_per_s)
-    assert pop_batch(queue, 30, credit, view_bytes=3000)[1] == [0]
-    queue.record_version(30, 0, 3)
-    queue.record_gain(30, 0, 9, color_gain=0.0)
-    assert pop_batch(queue, 30 + 3000 / bytes_per_s, credit)[1] == []
-    assert pop_batch(queue, 30 + 3200 / bytes_per_s, credit)[1] == [0]
+def test_refinement_waits_until_the_credit_has_paid_for_the_last_one(bytes_per_s):
+    queue, credit = create_queue([0.01]), CREDIT._replace(bytes_per_s=bytes_per_s)
+    assert pop_batch(queue, 100, credit, view_bytes=3000)[1] == [0]
+    queue.record_version(100, 0, 3)
+    queue.record_gain(100, 0, 0.01, color_gain=1.0)
+    assert pop_batch(queue, 100 + 3000 / bytes_per_s, credit)[1] == []
+    assert pop_batch(queue, 100 + 3200 / bytes_per_s, credit)[1] == [0]
+
+
+def find_send_time(queue, start_s, credit, view_bytes=0):
+    times_s = (start_s + 0.25 * step for step in range(1, 10_000))
+    return next(now for now in times_s if pop_batch(queue, now, credit, view_bytes)[1])
+
+
+@pytest.mark.parametrize("price", [500, 5000])
+def test_geometry_waits_until_its_gain_has_paid_for_its_bytes_and_the_last_excess(price):
+    queue, credit = create_queue([10]), CREDIT._replace(price=price, accepts_refinements=False)
+    sent_at = find_send_time(queue, 0, credit, view_bytes=3000)
+    assert sent_at == pytest.approx(price * 0.17 / 10, abs=0.3)
+    queue.record_version(sent_at, 0, 3)
+    queue.record_gain(sent_at, 0, 10, color_gain=0.0)
+    assert find_send_time(queue, sent_at, credit) - sent_at > price * 3 / 10
+
+
+def test_complete_tiles_precede_growing_ones_and_small_gains_come_last():
+    queue = create_queue([0.2, 20, 12])
+    queue.record_gain(0.0, 1, 20, color_gain=0.0, is_complete=False)
+    credit = CREDIT._replace(price=100, accepts_refinements=False)
+    batches = [tiles for now in range(200) if (tiles := pop_batch(queue, now, credit)[1])]
+    assert batches == [[2, 1], [0]]
 
 
 @pytest.mark.parametrize("epoch", [0, 2])

@@ -16,6 +16,7 @@ from tilemesh.nodes.feed_messages import (
     FeedViews,
     SessionId,
     compute_priority_checksum,
+    convert_to_tick,
 )
 from tilemesh.nodes.replica.feed_schedule import FeedQueue
 from tilemesh.nodes.tablet.feed_credit import CreditController
@@ -162,17 +163,32 @@ def test_credit_is_divided_among_active_shards_and_falls_while_batches_are_late(
     feeds, radio = [create_feed({}) for _ in range(20)], RadioSpec()
     controller = CreditController(radio, 0)
 
-    def compute_rates(times):
-        return [controller.compute_credit(now, feeds, False).bytes_per_s for now in times]
+    def compute_credit(times, delay_s=None):
+        for now in times:
+            for shard in range(0 if delay_s is None else 10):
+                tick = convert_to_tick(now - delay_s + 1000 * shard)  # No two clocks agree.
+                batch = FeedViews(0, shard, SessionId(1, 0), 1, 0, False, (), (), (), 50, 0, tick)
+                controller.record_batch(now, batch)
+            credit = controller.compute_credit(now, feeds, False)
+        return credit
 
-    (idle_rate,) = compute_rates([0])
+    idle = compute_credit([0])
     for feed in feeds:
         feed.record_status(1, 1, 1, FeedStatus(0, 0, SessionId(1, 0), 1, 1, 1, b"\1"))
-    (busy_rate,) = compute_rates([5])
-    assert idle_rate == 20 * busy_rate < radio.bytes_per_s
-    for feed in feeds:
-        feed.record_status(6, 6, 1, FeedStatus(0, 0, SessionId(1, 0), 1, 2, 1, b"\1"))
-    assert compute_rates(range(10, 40, 5))[-1] < busy_rate / 4
-    for feed in feeds:
-        feed.record_batch(40, FeedViews(0, 0, SessionId(1, 0), 1, 0, False, ()), set(), True)
-    assert compute_rates(range(40, 100, 5))[-1] > busy_rate / 1.5
+    busy = compute_credit(range(1, 10), delay_s=1)
+    assert idle.bytes_per_s == 20 * busy.bytes_per_s < radio.bytes_per_s
+    assert idle.price == 1 < busy.price
+    late = compute_credit(range(10, 40), delay_s=9)
+    assert late.bytes_per_s < busy.bytes_per_s / 4
+    assert late.price > 4 * busy.price
+    assert compute_credit(range(40, 130), delay_s=1).bytes_per_s > busy.bytes_per_s / 1.5
+    assert compute_credit(range(130, 140)).price == 1
+
+
+@pytest.mark.parametrize(("queue_delay_s", "request_count"), [(0, 1), (5, 0)])
+def test_batch_is_not_requested_again_while_the_queues_explain_its_delay(
+    queue_delay_s, request_count
+):
+    feed = create_feed({})
+    feed.record_status(1, 1, 1, FeedStatus(0, 0, SessionId(1, 0), 1, 2, 0, b""))
+    assert len(list(feed.pop_requests(20, 0, 1, queue_delay_s))) == request_count

@@ -13,6 +13,7 @@ from tilemesh.nodes.coverage_messages import (
     encode_levels,
     measure_level,
 )
+from tilemesh.nodes.feed_messages import Announcement, Credit
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES
 from tilemesh.nodes.scout.write_schedule import WriteClass
@@ -156,3 +157,14 @@ def test_scout_sheds_evidence_from_transit_instead_of_writing_it_early(start_swa
     counts = evidence.get_sample_counts()
     assert counts["shed"] > 0
     assert counts.pop("observed") == sum(counts.values())
+
+
+def test_evidence_waits_longer_at_a_high_price_or_behind_long_queues(start_swarm):
+    swarm = start_swarm(*TOWER)
+    scout, times_s = swarm.get_node(swarm.scout_ids[0]), []
+    for price, delay_s in (1, 0), (1000, 0), (1000, 10):
+        payload = Announcement(0, Credit(1, 1, False, False, price)).encode()
+        scout._mesh.get_announcement = lambda tablet_id, payload=payload: payload
+        scout._mesh.get_path_delay_s = lambda tablet_id, delay_s=delay_s: delay_s
+        times_s.append(find_write_time(scout, 0, PendingTile(0, 0, 0, 0.5)))
+    assert 2 * times_s[0] < times_s[1] < times_s[2] / 1.5

@@ -58,5 +58,5 @@ The feed did not collapse, but the mission was later: a tenth of the top floor's
 
 ## Not done
 
-The credit limits only views. Writes still compete with them in the relays, which is the limit at 1,000 drones. A new leader sends its first
+The credit limited only views, until [the price](congestion-price.md) replaced it for new geometry. A new leader sends its first
 changed tiles whole, since it does not know yet what the tablet holds.

@@ -17,10 +17,14 @@ import msgspec
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
 
-_ANNOUNCEMENT: Final = struct.Struct(">IH")
+TICK_S: Final = 0.25
+TICK_COUNT: Final = 4096
+
+_ANNOUNCEMENT: Final = struct.Struct(">IHB")
 _CREDIT_BITS: Final = 6
 _MAX_CREDIT_CODE: Final = 2**_CREDIT_BITS - 1
-_PACKET_OVERHEAD_BYTES: Final = 100
+_PRICE_STEPS_PER_OCTAVE: Final = 8
+PACKET_OVERHEAD_BYTES: Final = 100
 _VIEW_HEADER_BYTES: Final = 14
 _OBSERVATION_BYTES: Final = 4
 
@@ -37,12 +41,15 @@ class Credit(NamedTuple):
     """What a tablet allows each shard to send to it."""
 
     bytes_per_s: float
+    """For refinements."""
     priority_bytes_per_s: float
     """For the tiles of the priority region, in addition."""
     accepts_refinements: bool
     """False while new geometry needs the tablet's radio."""
     has_permit: bool
     """The map has stopped growing; see `appearance_permit`."""
+    price: float = 1.0
+    """For new geometry, in m2 s per kB; see `congestion_price`."""
 
 
 class Announcement(NamedTuple):
@@ -56,7 +63,8 @@ class Announcement(NamedTuple):
         for rate in self.credit[:2]:
             code = min(round(2 * math.log2(max(rate, 1))), _MAX_CREDIT_CODE)
             bits = bits << _CREDIT_BITS | code
-        return _ANNOUNCEMENT.pack(self.nonce, bits)
+        price_code = round(_PRICE_STEPS_PER_OCTAVE * math.log2(max(self.credit.price, 1)))
+        return _ANNOUNCEMENT.pack(self.nonce, bits, min(price_code, 255))
 
 
 def read_announcement(mesh: Mesh, tablet_id: int) -> Announcement | None:
@@ -64,11 +72,12 @@ def read_announcement(mesh: Mesh, tablet_id: int) -> Announcement | None:
     payload = mesh.get_announcement(tablet_id)
     if payload is None or len(payload) != _ANNOUNCEMENT.size:
         return None
-    nonce, bits = _ANNOUNCEMENT.unpack(payload)
+    nonce, bits, price_code = _ANNOUNCEMENT.unpack(payload)
     bits, priority_code = divmod(bits, 2**_CREDIT_BITS)
     flags, code = divmod(bits, 2**_CREDIT_BITS)
-    credit = Credit(2 ** (code / 2), 2 ** (priority_code / 2), bool(flags & 2), bool(flags & 1))
-    return Announcement(nonce, credit)
+    rates = 2 ** (code / 2), 2 ** (priority_code / 2)
+    price = 2 ** (price_code / _PRICE_STEPS_PER_OCTAVE)
+    return Announcement(nonce, Credit(*rates, bool(flags & 2), bool(flags & 1), price))
 
 
 class SessionId(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -114,6 +123,13 @@ class FeedViews(Message, frozen=True, tag=18):
     metadata: tuple[ViewMetadata, ...] = ()
     """One for each of `views`."""
     observations: tuple[Observation, ...] = ()
+    demand_m2: Unsigned = 0
+    """The expected gain of the shard's batches of new geometry; 0 in any other batch. The shard
+    sends at this divided by the price."""
+    wait_s: Unsigned = 0
+    """For how long such a batch has waited on the leader, which predicts the next one's wait."""
+    sent_tick: Unsigned = 0
+    """See `convert_to_tick`."""
 
 
 class FeedStatus(Message, frozen=True, tag=19):
@@ -188,10 +204,15 @@ def compute_priority_checksum(tiles: Iterable[int]) -> int:
     return zlib.crc32(msgspec.msgpack.encode(tiles)) if (tiles := sorted(tiles)) else 0
 
 
+def convert_to_tick(now: float) -> int:
+    """Return a short time stamp, which repeats after `TICK_COUNT`."""
+    return int(now / TICK_S) % TICK_COUNT
+
+
 def estimate_batch_bytes(views: Iterable[CodedView], observation_count: int = 0) -> int:
     """Return what a batch costs of a `Credit`."""
     view_bytes = sum(_VIEW_HEADER_BYTES + len(view.data) for view in views)
-    return _PACKET_OVERHEAD_BYTES + view_bytes + _OBSERVATION_BYTES * observation_count
+    return PACKET_OVERHEAD_BYTES + view_bytes + _OBSERVATION_BYTES * observation_count
 
 
 FEED_MESSAGE_TYPES: Final = (FeedViews, FeedStatus, FeedRequest, Sightings)

@@ -11,6 +11,8 @@ from typing import Any, Final
 
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.model.field.views import TileView
+from tilemesh.nodes.congestion_price import compute_local_credit
+from tilemesh.nodes.coverage_messages import CoverageLevel, measure_level
 from tilemesh.nodes.feed_messages import (
     Credit,
     FeedPriority,
@@ -22,6 +24,7 @@ from tilemesh.nodes.feed_messages import (
     Sightings,
     ViewMetadata,
     compute_priority_checksum,
+    convert_to_tick,
     estimate_batch_bytes,
     read_announcement,
 )
@@ -172,7 +175,9 @@ class Feed:
         self, now: float, tablet_id: int, shard: int, session_id: SessionId
     ) -> _Session:
         tiles = self._context.placement.get_tiles(shard)
-        queue = FeedQueue(tiles, has_history=any(map(self._service.get_tile_version, tiles)))
+        has_history = any(map(self._service.get_tile_version, tiles))
+        phase = self._context.platform.random.random()
+        queue = FeedQueue(tiles, has_history=has_history, phase=phase)
         self._sessions[tablet_id, shard] = _Session(tablet_id, shard, session_id, queue, now)
         return self._sessions[tablet_id, shard]
 
@@ -205,18 +210,17 @@ class Feed:
             return
         for tile in queue.list_unmeasured_tiles(now):
             queue.record_gain(now, tile, *self._measure_gains(queue, tile))
-        priority, tiles = queue.select_tiles(
-            now, announcement.credit, context.mesh.get_contention()
-        )
+        credit = compute_local_credit(context.mesh, tablet_id, announcement.credit)
+        priority, tiles = queue.select_tiles(now, credit, context.mesh.get_contention())
         self.deadline_s = min(self.deadline_s, now + _TICK_S)
         key = "views", session.shard, priority
         if not tiles or context.mesh.is_queued(tablet_id, key):
             return
-        batch = self._create_batch(session, announcement.nonce, info, priority, tiles)
+        batch = self._create_batch(now, session, announcement.nonce, info, priority, tiles)
         if (batch.views or batch.observations) and context.send_message(
             now, tablet_id, batch, TrafficClass.FEED, key=key, priority=priority
         ):
-            self._record_batch(now, session, priority, batch, announcement.credit)
+            self._record_batch(now, session, priority, batch, credit)
 
     def _record_batch(
         self,
@@ -235,6 +239,7 @@ class Feed:
 
     def _create_batch(
         self,
+        now: float,
         session: _Session,
         nonce: int,
         info: ShardInfo,
@@ -265,6 +270,7 @@ class Feed:
             metadata.append(
                 ViewMetadata(get_observation_time(state), observed_at, state.pose_error.radius_code)
             )
+        is_geometry = priority == FeedPriority.GEOMETRY
         return FeedViews(
             nonce,
             session.shard,
@@ -275,6 +281,8 @@ class Feed:
             tuple(views),
             tuple(metadata),
             tuple(observations),
+            *queue.measure_demand(now, (view.tile for view in views if is_geometry)),
+            convert_to_tick(now),
         )
 
     def _load_reference(
@@ -290,11 +298,11 @@ class Feed:
         view_id = ViewId(sent.version, state.digest, sent.quality)
         return view_id, self._context.model.build_view(state, sent.quality)
 
-    def _measure_gains(self, queue: FeedQueue, tile: int) -> tuple[float, float]:
-        """Return what a view would gain in geometry and in appearance."""
+    def _measure_gains(self, queue: FeedQueue, tile: int) -> tuple[float, float, bool]:
+        """Return what a view would gain in geometry and appearance, and if it is complete."""
         state, model = self._service.load_state(tile), self._context.model
         if state is None:
-            return 0.0, 0.0
+            return 0.0, 0.0, False
         _, reference = self._load_reference(queue, tile)
         quality = Quality.GEOMETRY if reference is None else reference.quality
         view = model.build_view(state, quality)
@@ -303,7 +311,8 @@ class Feed:
             view = model.build_view(state, Quality.FULL)
         if view.appearance and model.appearance.has_new_markings(view, reference):
             gain_m2 += _MARKING_GAIN_M2
-        return gain_m2, model.appearance.measure_gain(view, reference)
+        is_complete = measure_level(view) >= CoverageLevel.NEARLY_COMPLETE
+        return gain_m2, model.appearance.measure_gain(view, reference), is_complete
 
     def _create_status(self, now: float, session: _Session) -> FeedStatus | None:
         """Return None unless this replica still leads the shard, and can commit."""

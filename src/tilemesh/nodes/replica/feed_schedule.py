@@ -1,20 +1,22 @@
 """The priority queue of one shard's feed to one tablet: what it holds, and which tiles go next.
 
 The priority region goes first, then new geometry and markings by their area, and then small gains,
-colour and observation times. The tablet's `Credit` paces each kind. Tiles coalesce here meanwhile,
-where the choice among them is still open. Rows are packed, since a shard may have thousands.
+colour and observation times. The tablet's `Credit` paces each kind, and new geometry by its price.
+Tiles coalesce here meanwhile, where the choice among them is still open. Rows are packed, since a
+shard may have thousands.
 """
 
 import bisect
 import math
 from array import array
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Any, Final
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.nodes.feed_messages import (
+    PACKET_OVERHEAD_BYTES,
     Credit,
     FeedPriority,
     FeedRequest,
@@ -31,13 +33,19 @@ MAX_BATCH_BYTES: Final = 1000
 
 _REQUIRED_GAIN_M2: Final = 4.0
 """A required view travels like at least this much new surface."""
-_DELAY_BYTES: Final = 1300
-"""New geometry waits for more of its shard until the credit amounts to this."""
+_COLOR_DELAY_BYTES: Final = 6500
+"""Plain colour waits until the credit since the shard's last large gain amounts to this."""
+_MIN_COLOR_DELAY_S: Final = 2.5
 _MIN_DELAY_S: Final = 0.5
-_FULL_GAIN_M2_S: Final = 4.0
-"""Per second of the delay. Under contention, a smaller gain waits proportionally longer."""
-_COLOR_DELAY_FACTOR: Final = 5.0
-"""Plain colour waits until the shard has had no large gain for this many delays."""
+"""New geometry waits this long for the other deltas of a scout's batch."""
+_VIEW_BYTES: Final = 70
+"""Of a typical view of new geometry, with its header."""
+_DEMAND_HORIZON_S: Final = 4.0
+"""A shard that sends more often states its gain in this time, so that the price rises early."""
+_INCOMPLETE_WEIGHT: Final = 0.25
+"""A tile that still grows will need another view, which costs nearly as much as the first."""
+_MIN_GAIN_RATIO: Final = 0.12
+"""A batch takes the tiles with at least this fraction of its largest gain."""
 _MAX_PLAIN_CONTENTION: Final = 0.5
 """Above this, plain colour also waits until the whole map has stopped growing."""
 _FIRST_REFINEMENT_S: Final = 10.0
@@ -66,6 +74,7 @@ _TILE_ROW: Final = np.dtype(
         ("is_pending", np.bool_),  # The latest version has not been sent at full quality.
         ("is_required", np.bool_),  # After a loss, a restart or a recovery. It is sent whole.
         ("has_small_gain", np.bool_),  # At its last comparison with the held view.
+        ("is_complete", np.bool_),  # Nearly all of its cells are known.
         ("is_sighted", np.bool_),  # Its observation time has not been sent.
         ("gain_m2", np.float16),  # NaN until the latest version is compared with the held view.
         ("color_gain", np.float16),  # See `AppearanceModel.measure_gain`.
@@ -76,9 +85,16 @@ _TILE_ROW: Final = np.dtype(
 )
 
 
+def _weigh_gains(rows: Any) -> Any:
+    return rows["gain_m2"] * np.where(rows["is_complete"], 1.0, _INCOMPLETE_WEIGHT)
+
+
 class FeedQueue:
-    def __init__(self, tiles: Sequence[int], *, has_history: bool) -> None:
-        """`tiles` ascend. With `has_history`, the tablet may hold any part of them already."""
+    def __init__(self, tiles: Sequence[int], *, has_history: bool, phase: float = 0.0) -> None:
+        """`tiles` ascend. With `has_history`, the tablet may hold any part of them already.
+
+        `phase`, from 0 to 1, shortens the first wait, so that shards that start together differ.
+        """
         self.tiles = array("H", tiles)
         self.next_sequence = 1
         self._is_unreported = np.full(len(tiles), has_history)
@@ -88,6 +104,11 @@ class FeedQueue:
         self._rows: NDArray[Any] = np.zeros(0, _TILE_ROW)
         self._ready_at = dict.fromkeys(FeedPriority, -math.inf)
         """When the credit has paid for the last batch."""
+        self._bytes_per_m2, self._accrued_at = 0.0, math.inf
+        """What a gain may cost by now: the integral of 1 / price while new geometry has waited."""
+        self._sent_at = -math.inf
+        self._debt_bytes = -phase * MAX_BATCH_BYTES
+        """By how much the last batch of new geometry exceeded its estimate."""
         self._grown_at = self._sighting_at = self._remeasure_at = -math.inf
 
     def __contains__(self, tile: int) -> bool:
@@ -137,6 +158,14 @@ class FeedQueue:
     def is_required(self, tile: int) -> bool:
         return bool(self._get_row(tile)["is_required"])
 
+    def measure_demand(self, now: float, tiles: Iterable[int]) -> tuple[int, int]:
+        """Return `FeedViews.demand_m2` and `wait_s` of a batch of new geometry with `tiles`."""
+        rows = [self._get_row(tile) for tile in tiles]
+        since = max(self._sent_at, min((float(r["changed_at"]) for r in rows), default=now))
+        gain_m2 = sum(float(_weigh_gains(row)) for row in rows)
+        interval_s = min(max(now - self._sent_at, _MIN_DELAY_S), _DEMAND_HORIZON_S)
+        return round(gain_m2 * _DEMAND_HORIZON_S / interval_s), round(max(0.0, now - since))
+
     def get_sent_version(self, tile: int) -> StoredVersion:
         row = self._get_row(tile)
         return StoredVersion(tile, int(row["sent_version"]), Quality(int(row["sent_quality"])))
@@ -154,12 +183,15 @@ class FeedQueue:
         row["is_required"] |= bool(sent.version) and get_epoch(sent.version) < get_epoch(version)
         row["gain_m2"] = 0.0 if sent.version >= version else math.nan
 
-    def record_gain(self, now: float, tile: int, gain_m2: float, color_gain: float) -> None:
+    def record_gain(
+        self, now: float, tile: int, gain_m2: float, color_gain: float, is_complete: bool = True
+    ) -> None:
         row = self._get_row(tile)
         gain_m2 = max(gain_m2, _REQUIRED_GAIN_M2 * row["is_required"])
         # A first view is never a refinement, since a status must show that the tile is mapped.
         gain_m2 = max(gain_m2, 2 * MIN_GAIN_M2 * (not row["sent_version"]))
         row["gain_m2"], row["color_gain"] = gain_m2, color_gain
+        row["is_complete"] = is_complete
         row["has_small_gain"] = gain_m2 < _SMALL_GAIN_M2
         self._grown_at = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_at
 
@@ -201,7 +233,12 @@ class FeedQueue:
         is_region = priority == FeedPriority.PRIORITY_REGION
         bytes_per_s = credit.priority_bytes_per_s if is_region else credit.bytes_per_s
         batch_bytes = estimate_batch_bytes(batch.views, len(batch.observations))
-        self._ready_at[priority] = now + batch_bytes / bytes_per_s
+        if priority == FeedPriority.GEOMETRY:
+            excess_bytes = batch_bytes - PACKET_OVERHEAD_BYTES - _VIEW_BYTES * len(batch.views)
+            self._bytes_per_m2, self._debt_bytes = 0.0, max(0, excess_bytes)
+            self._sent_at = now
+        else:
+            self._ready_at[priority] = now + batch_bytes / bytes_per_s
         if priority == FeedPriority.REFINEMENT and batch_bytes < MAX_BATCH_BYTES:
             self._sighting_at = now + _SIGHTING_INTERVAL_S
         for observation in batch.observations:
@@ -240,18 +277,38 @@ class FeedQueue:
         if is_due.any() and now >= self._ready_at[FeedPriority.PRIORITY_REGION]:
             return FeedPriority.PRIORITY_REGION, is_due, -np.nan_to_num(gains_m2)
         is_unsent, is_sighted = is_unsent & ~is_due, is_sighted & ~is_due
-        delay_s = max(_MIN_DELAY_S, _DELAY_BYTES / credit.bytes_per_s)
-        ages_s, min_gain_m2_s = now - rows["changed_at"], contention * _FULL_GAIN_M2_S * delay_s**2
-        is_due = is_unsent & is_new & (np.maximum(ages_s, delay_s) * gains_m2 >= min_gain_m2_s)
-        if (ages_s[is_due] >= delay_s).any():
-            return FeedPriority.GEOMETRY, is_due, -gains_m2
-        is_growing = now - self._grown_at < _COLOR_DELAY_FACTOR * delay_s
-        if is_growing or not (credit.has_permit or contention <= _MAX_PLAIN_CONTENTION):
+        values_m2 = np.where(is_unsent & is_new, _weigh_gains(rows), 0)
+        if (is_due := self._select_geometry(now, values_m2, credit.price)).any():
+            return FeedPriority.GEOMETRY, is_due, -values_m2
+        color_delay_s = max(_MIN_COLOR_DELAY_S, _COLOR_DELAY_BYTES / credit.bytes_per_s)
+        if now - self._grown_at < color_delay_s or not (
+            credit.has_permit or contention <= _MAX_PLAIN_CONTENTION
+        ):
             is_refinable &= rows["color_gain"] > 0
         is_due = is_unsent & is_refinable | is_sighted & (now >= self._sighting_at)
         gains = rows["color_gain"] + _PLAIN_COLOR_GAIN * lacks_color + np.nan_to_num(gains_m2)
         keys = np.where(is_unsent, -gains, -np.inf)  # An observation costs a few bytes.
         return FeedPriority.REFINEMENT, is_due & credit.accepts_refinements, keys
+
+    def _select_geometry(
+        self, now: float, gains_m2: NDArray[np.float32], price: float
+    ) -> NDArray[np.bool_]:
+        """Return the rows of the best batch, once it has waited for `price` times kB per m2."""
+        is_selected = np.zeros(len(gains_m2), np.bool_)
+        if not gains_m2.any():
+            self._bytes_per_m2, self._accrued_at = 0.0, math.inf
+            return is_selected
+        indices = np.argsort(-gains_m2, kind="stable")[: MAX_BATCH_BYTES // _VIEW_BYTES]
+        indices = indices[gains_m2[indices] >= _MIN_GAIN_RATIO * gains_m2[indices[0]]]
+        changed_at = float(self._rows["changed_at"][indices].min())
+        if self._accrued_at == math.inf:
+            self._accrued_at = changed_at
+        self._bytes_per_m2 += 1000 * (now - self._accrued_at) / price
+        self._accrued_at = now
+        cost_bytes = PACKET_OVERHEAD_BYTES + _VIEW_BYTES * len(indices) + self._debt_bytes
+        is_paid = self._bytes_per_m2 * gains_m2[indices].sum() >= cost_bytes
+        is_selected[indices] = is_paid and now - changed_at >= _MIN_DELAY_S
+        return is_selected
 
     def _get_row(self, tile: int) -> Any:
         """Create the row if it is missing, which invalidates all rows returned earlier."""

@@ -14,6 +14,7 @@ from typing import Final
 import numpy as np
 
 from tilemesh.network.load import compute_load_factor
+from tilemesh.nodes.congestion_price import compute_write_factor
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.revalidation_messages import (
     MAX_QUERY_TILES,
@@ -98,6 +99,7 @@ class Revalidator:
         self._recent_tiles, self._query_s = set(), now + interval_s
         if now >= self._version_query_s:  # Openings cannot wait for less load, since frames expire.
             load_factor = compute_load_factor(self._context.mesh.get_load())
+            load_factor *= max(1.0, compute_write_factor(self._context.mesh, self._context.plan))
             self._version_query_s = now + interval_s * load_factor
             tiles = (self._seen_tiles - self._read_tiles) & self._versions.keys()
             versions = {tile: self._versions[tile] for tile in tiles}

@@ -95,6 +95,8 @@ class TileWriter(ABC, Generic[_Delta]):
         self._withheld: dict[int, WithheldWrites[_Write[_Delta]]] = {}
         """By shard."""
         self._replies: dict[int, ReadReply] = {}
+        self._fitted_writes: list[_Write[_Delta]] = []
+        """Their deltas wait for those of the other `_replies`, so as to share a packet."""
         self._round_trips: dict[int, RoundTripEstimator] = defaultdict(
             lambda: RoundTripEstimator(_INITIAL_ROUND_TRIP_S)
         )
@@ -216,6 +218,10 @@ class TileWriter(ABC, Generic[_Delta]):
     def process_reply(self, now: float) -> None:
         """Fit at most one delta, so that the radio is served in between."""
         self._handle_read_reply(now, self._replies.pop(next(iter(self._replies))))
+        while self._fitted_writes and not self._replies:
+            write = self._fitted_writes.pop(0)
+            if self._writes.get(write.tile) is write:
+                self._transmit(now, write, sends_payload=True)
 
     def handle_message(self, now: float, source: int, message: Message) -> None:
         match message:
@@ -403,7 +409,7 @@ class TileWriter(ABC, Generic[_Delta]):
         if view is not None:
             write.delta = self._fit_delta(now, tile, coded.version, view)
         if write.delta is not None:
-            self._transmit(now, write, sends_payload=True)
+            self._fitted_writes.append(write)
             return
         del self._writes[tile]
         if is_granted:

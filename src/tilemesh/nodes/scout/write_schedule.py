@@ -1,7 +1,7 @@
 """Decides which tiles of a shard are written together, and when.
 
-A batch costs about ten packets on each hop, whatever it carries. So evidence waits for a fixed
-delay, in which the scout finishes a tile and finds others. Smaller gains, and gains in shards that
+A batch costs about ten packets on each hop, whatever it carries. So evidence waits until its area
+times its age pays for its bytes, at the `congestion_price`. Smaller gains, and gains in shards that
 the scout has left behind, wait longer: other scouts often map them meanwhile. No evidence is sent
 toward a shard whose replicas are still in flight, and evidence from transit waits until the
 scouts of its floor have had their turn. Every tile that stays buffered is written eventually.
@@ -13,6 +13,7 @@ from enum import Enum
 from typing import Final, NamedTuple
 
 from tilemesh.nodes.appearance_permit import has_permit
+from tilemesh.nodes.congestion_price import compute_write_factor
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, PendingTile
 from tilemesh.nodes.scout.forecast import GainForecast
@@ -32,12 +33,19 @@ _MAX_SCOUT_TILE_COUNT: Final = 64
 """Further tiles, such as the empty ones of a large search box, add no traffic per second."""
 _FULL_TILE_COUNT: Final = 64
 """From this many tiles per replica on, the limits below take their second value."""
-_BATCH_GAINS_M2: Final = (0.75, 60.0)
-_TILE_GAINS_M2: Final = (0.2, 4.6)
-"""The least gain of a batch, and of a tile, that waits no longer than the delay."""
+_SITE_PRICES: Final = (0.6, 55.0)
+"""In m2 s per kB, at a `compute_write_factor` of 1."""
+_MINOR_GAINS_M2: Final = (0.2, 4.6)
 _TRANSIT_WAITS_S: Final = (12.0, 240.0)
 """Per hop, so that the scouts of the nearest floors offer their evidence first."""
-_SETTLE_S: Final = 1.5
+_BATCH_COST_KB: Final = 2.0
+_TILE_COST_KB: Final = 0.6
+"""The air of a read and a write with their copies: once for a batch, and for each of its tiles."""
+_JOIN_FRACTION: Final = 0.4
+"""A tile joins a batch once it pays this much of its own cost, which saves it a later batch."""
+_TYPICAL_GAIN_M2: Final = 10.0
+_GAIN_EXPONENT: Final = 1.3
+"""Above 1, since a read explains more of a small gain than of a large one."""
 _NEAR_DISTANCE: Final = 1.0
 """In radio ranges."""
 _MAX_WAIT_S: Final = 240.0
@@ -109,10 +117,11 @@ class WriteSchedule:
         plan = context.plan
         load = _compute_tile_load(plan)
         self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
-        self._batch_gain_m2, self._tile_gain_m2, self._transit_wait_s = (
+        price, self._minor_gain_m2, self._transit_wait_s = (
             low + (high - low) * min(1.0, load / _FULL_TILE_COUNT) ** 3
-            for low, high in (_BATCH_GAINS_M2, _TILE_GAINS_M2, _TRANSIT_WAITS_S)
+            for low, high in (_SITE_PRICES, _MINOR_GAINS_M2, _TRANSIT_WAITS_S)
         )
+        self._site_price = price * max(1.0, load / _FULL_TILE_COUNT)
         self.low_memory_s = self.sensed_s = -math.inf
         """When samples last displaced most of the caches, and when the last frame came."""
 
@@ -182,7 +191,7 @@ class WriteSchedule:
 
     def _is_mostly_redundant(self, pending: PendingTile, gain_m2: float) -> bool:
         """With `send_redundant`, waiting for other scouts saves no write, and blocks the tile."""
-        is_minor = pending.is_transit or gain_m2 < self._tile_gain_m2
+        is_minor = pending.is_transit or gain_m2 < self._minor_gain_m2
         return self._context.plan.send_redundant and is_minor and not pending.is_contradicted
 
     def _may_wait(self, now: float) -> bool:
@@ -207,12 +216,6 @@ class WriteSchedule:
         self, now: float, candidates: list[Candidate], hop_factor: float
     ) -> list[Candidate]:
         """Return the tiles that are worth their bytes, if together they are worth the packets."""
-        delay_s, tile_gain_m2 = self._delay_s, self._tile_gain_m2
-
-        def compute_wait_s(gain_m2: float, full_gain_m2: float) -> float:
-            stretch = max(1.0, hop_factor * full_gain_m2 / gain_m2) ** 2
-            return min(delay_s * hop_factor * stretch, _MAX_WAIT_S)
-
         seen_s = now - self._compute_transit_wait_s(now, hop_factor)
         candidates = [
             candidate
@@ -221,15 +224,16 @@ class WriteSchedule:
             or candidate.pending.is_contradicted
             or candidate.pending.mean_seen_s <= seen_s
         ]
-        selected = [
-            candidate
-            for candidate in candidates
-            if now - candidate.pending.mean_seen_s
-            >= compute_wait_s(candidate.gain_m2, tile_gain_m2)
-            or (candidate.gain_m2 >= tile_gain_m2 and now - candidate.pending.grown_s >= _SETTLE_S)
-        ]
-        if not selected:
+        age_s = now - min((item.pending.mean_seen_s for item in candidates), default=now)
+        if age_s < _MIN_DELAY_S * hop_factor:
             return []
-        gain_m2 = sum(candidate.gain_m2 for candidate in selected)
-        age_s = now - min(candidate.pending.mean_seen_s for candidate in selected)
-        return selected if age_s >= compute_wait_s(gain_m2, self._batch_gain_m2) else []
+        factor = compute_write_factor(self._context.mesh, self._context.plan)
+        price, selected, surplus_kb = self._site_price * factor * hop_factor**2, [], 0.0
+        for candidate in candidates:
+            age_s = now - candidate.pending.mean_seen_s
+            gain_m2 = _TYPICAL_GAIN_M2 * (candidate.gain_m2 / _TYPICAL_GAIN_M2) ** _GAIN_EXPONENT
+            paid_kb = gain_m2 * age_s / price if age_s < _MAX_WAIT_S else math.inf
+            if paid_kb >= _JOIN_FRACTION * _TILE_COST_KB:
+                selected.append(candidate)
+                surplus_kb += paid_kb - _TILE_COST_KB
+        return selected if surplus_kb >= _BATCH_COST_KB else []

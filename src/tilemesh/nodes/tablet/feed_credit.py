@@ -1,27 +1,33 @@
-"""The one point at which a tablet limits the feed: it divides a budget among the active shards.
+"""A tablet's part of the admission control: it fits the shards' demand to the mesh's capacity.
 
-The budget is a fraction of the radio's bit rate. It falls while batches arrive late, which also
-covers a path that is slower than the tablet's own radio.
+New geometry gets a price, and refinements an equal rate for each active shard. Each sender lowers
+both by the delay on its own path; see `congestion_price`.
 """
 
+import math
 from collections.abc import Collection
 from typing import Final
 
 from tilemesh.nodes.feed_messages import Credit, FeedViews, estimate_batch_bytes
+from tilemesh.nodes.tablet.feed_capacity import CapacityEstimator
 from tilemesh.nodes.tablet.shard_feed import ShardFeed
 from tilemesh.protocol.mission import RadioSpec
 
 _INTERVAL_S: Final = 5.0
 """Each change of the credit costs a flood of beacons, and takes seconds to arrive."""
-_MAX_BUDGET_FRACTION: Final = 0.5
-_MIN_BUDGET_FRACTION: Final = 0.05
-_BUDGET_STEP: Final = 0.05
-_BUDGET_DECAY: Final = 0.7
-_LATE_S: Final = 3.0
-_MAX_LATE_FRACTION: Final = 0.25
 _ACTIVE_S: Final = 20.0
 """A shard that has sent a batch this recently takes a part of the budget."""
 _MIN_RATE_CHANGE: Final = 1.5
+_PRICE_INTERVAL_S: Final = 3.0
+_MIN_PRICE_CHANGE: Final = 1.15
+_MAX_DEMAND_S: Final = 60.0
+_MIN_DEMAND_S: Final = 3.0
+"""A batch's gain counts for at least this long, so that a growing map leaves air time to writes."""
+_DEMAND_WAIT_COUNT: Final = 2.0
+_USED_DEMAND_FRACTION: Final = 0.85
+"""A shard's next batch gains less than its last. The delay factor corrects what remains."""
+_RESYNC_GAIN_M2: Final = 250.0
+"""Of a full batch, which is expected of a shard that has yet to answer a restarted tablet."""
 _MAX_GEOMETRY_VIEW_BYTES: Final = 60
 """The rest of a longer view is appearance that travels with a change of geometry."""
 _REFINEMENT_LOAD_LIMIT: Final = 0.06
@@ -31,14 +37,21 @@ _REFINEMENT_LOAD_LIMIT: Final = 0.06
 class CreditController:
     def __init__(self, radio: RadioSpec, now: float) -> None:
         self._radio_bytes_per_s = radio.bytes_per_s
-        self._budget_fraction = _MAX_BUDGET_FRACTION
+        self.capacity = CapacityEstimator(radio, now)
         self._geometry_bytes = self._active_count = 0
         self._updated_at = now
         self._accepts_refinements = True
         self._rates: tuple[float, float] | None = None
         """As last announced."""
+        self._price, self._priced_at = 1.0, -math.inf
+        self._demands: dict[int, tuple[int, float]] = {}
+        """By shard, the gain of its last batch of new geometry, and until when that counts."""
 
-    def record_batch(self, batch: FeedViews) -> None:
+    def record_batch(self, now: float, batch: FeedViews) -> None:
+        self.capacity.record_batch(now, batch)
+        if batch.demand_m2:
+            duration_s = min(_MIN_DEMAND_S + _DEMAND_WAIT_COUNT * batch.wait_s, _MAX_DEMAND_S)
+            self._demands[batch.shard] = batch.demand_m2, now + duration_s
         if not batch.is_refinement:
             max_bytes = _MAX_GEOMETRY_VIEW_BYTES * len(batch.views)
             self._geometry_bytes += min(estimate_batch_bytes(batch.views), max_bytes)
@@ -46,7 +59,8 @@ class CreditController:
     def compute_credit(self, now: float, feeds: Collection[ShardFeed], has_permit: bool) -> Credit:
         if now - self._updated_at >= _INTERVAL_S or not self._active_count:
             self._measure_load(now, feeds)
-        budget_bytes_per_s = self._budget_fraction * self._radio_bytes_per_s
+        self.capacity.update_estimate(now)
+        budget_bytes_per_s = self.capacity.bytes_per_s
         priority_count = sum(feed.has_priority_tiles for feed in feeds) or len(feeds)
         rates = budget_bytes_per_s / self._active_count, budget_bytes_per_s / priority_count
         if not self._rates or any(
@@ -54,18 +68,25 @@ class CreditController:
             for rate, previous in zip(rates, self._rates, strict=True)
         ):
             self._rates = rates
-        return Credit(*self._rates, self._accepts_refinements, has_permit)
+        if now - self._priced_at >= _PRICE_INTERVAL_S:
+            demand_m2 = _USED_DEMAND_FRACTION * self._sum_demands(now, feeds)
+            price = max(1.0, 1000 * demand_m2 / budget_bytes_per_s)
+            if max(price / self._price, self._price / price) >= _MIN_PRICE_CHANGE:
+                self._price, self._priced_at = price, now
+        return Credit(*self._rates, self._accepts_refinements, has_permit, self._price)
+
+    def _sum_demands(self, now: float, feeds: Collection[ShardFeed]) -> float:
+        unanswered_count = sum(
+            now < feed.get_resync_deadline() and feed.shard not in self._demands for feed in feeds
+        )
+        gains_m2 = (gain_m2 for gain_m2, expires_at in self._demands.values() if now < expires_at)
+        return sum(gains_m2) + _RESYNC_GAIN_M2 * unanswered_count
 
     def _measure_load(self, now: float, feeds: Collection[ShardFeed]) -> None:
         active_count = sum(
             bool(now - feed.received_at < _ACTIVE_S or feed.outdated_tiles or feed.unverified_tiles)
             for feed in feeds
         )
-        late_count = sum(feed.get_wait_s(now) > _LATE_S for feed in feeds)
-        if late_count > max(1, _MAX_LATE_FRACTION * active_count):
-            self._budget_fraction = max(_MIN_BUDGET_FRACTION, _BUDGET_DECAY * self._budget_fraction)
-        else:
-            self._budget_fraction = min(_MAX_BUDGET_FRACTION, self._budget_fraction + _BUDGET_STEP)
         geometry_limit = _REFINEMENT_LOAD_LIMIT * self._radio_bytes_per_s * (now - self._updated_at)
         self._accepts_refinements = self._geometry_bytes <= geometry_limit
         self._active_count, self._updated_at, self._geometry_bytes = max(1, active_count), now, 0

@@ -68,7 +68,7 @@ class FeedReceiver:
         for feed in self.feeds.values():
             feed.set_priority_tiles(tiles)
 
-    def accept_batch(self, batch: FeedViews) -> ShardFeed | None:
+    def accept_batch(self, now: float, batch: FeedViews) -> ShardFeed | None:
         """Return the batch's feed, unless its views may be older than what has been served."""
         feed, tile_shards = (
             self._find_feed(batch, get_epoch(batch.index)),
@@ -79,7 +79,7 @@ class FeedReceiver:
             t >= len(tile_shards) or tile_shards[t] != feed.shard for t in tiles
         ):
             return None
-        self._credits.record_batch(batch)
+        self._credits.record_batch(now, batch)
         return feed
 
     def handle_status(self, now: float, created_at: float, source: int, status: FeedStatus) -> None:
@@ -113,8 +113,9 @@ class FeedReceiver:
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
         self.has_spare_air_time = credit.has_permit and credit.accepts_refinements
         context.mesh.set_announcement(now, Announcement(self.nonce, credit).encode())
+        retry_factor, delay_s = context.mesh.get_retry_factor(), self._credits.capacity.delay_s
         for feed in feeds:
-            for request in feed.pop_requests(now, self.nonce, context.mesh.get_retry_factor()):
+            for request in feed.pop_requests(now, self.nonce, retry_factor, delay_s):
                 key = "feed", feed.shard, request.first_tile
                 context.send_message(now, feed.leader_id, request, TrafficClass.CONTROL, key=key)
 

@@ -253,7 +253,7 @@ class Tablet(MeshNode):
     def _handle_batch(self, now: float, batch: FeedViews) -> None:
         self._view_s = now if batch.views else self._view_s
         self._view_bytes += sum(len(coded.data) for coded in batch.views)
-        if (feed := self._feed.accept_batch(batch)) is None:
+        if (feed := self._feed.accept_batch(now, batch)) is None:
             return
         deferred_tiles = {view.tile for view in batch.views if self._defer_view(view)}
         is_stored = True

@@ -25,6 +25,8 @@ from tilemesh.protocol.versions import remove_epoch
 _MIN_TIMEOUT_S: Final = 4.0
 _MAX_TIMEOUT_S: Final = 30.0
 """The lifetime of a batch in the mesh."""
+_QUEUE_DELAY_FACTOR: Final = 4.0
+"""Of the mean. A late batch that counts as lost is sent again, which lengthens the queues."""
 _MAX_EXPECTED_COUNT: Final = 256
 _MAX_REQUEST_TILE_COUNT: Final = 1000
 """Held or priority tiles, so that a request fits one message."""
@@ -144,10 +146,6 @@ class ShardFeed:
         """Return until when readers should wait for the shard's versions, or 0."""
         return self._resync_deadline if self.unverified_tiles else 0.0
 
-    def get_wait_s(self, now: float) -> float:
-        """Return how long the oldest announced batch has been awaited."""
-        return now - min(self._session.expected_at.values(), default=now)
-
     def start_resync(self, now: float) -> None:
         """The tablet has drawn a new nonce, which ends the session."""
         self.unverified_tiles, self._resync_deadline = set(self.tiles), now + _RESYNC_TIMEOUT_S
@@ -216,9 +214,12 @@ class ShardFeed:
             self._complete_reports(now)
         return True
 
-    def pop_requests(self, now: float, nonce: int, retry_factor: float) -> Iterator[FeedRequest]:
+    def pop_requests(
+        self, now: float, nonce: int, retry_factor: float, queue_delay_s: float = 0.0
+    ) -> Iterator[FeedRequest]:
         """Yield what is due to be sent to `leader_id`. A new status must precede a repetition."""
-        timeout_s = self._transit.get_timeout_s(_MIN_TIMEOUT_S, _MAX_TIMEOUT_S)
+        min_timeout_s = min(_MIN_TIMEOUT_S + _QUEUE_DELAY_FACTOR * queue_delay_s, _MAX_TIMEOUT_S)
+        timeout_s = self._transit.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
         for sequence, expected_at in self._session.expected_at.items():
             if now - expected_at > timeout_s:
                 self._session.record_loss(sequence)
@@ -233,7 +234,7 @@ class ShardFeed:
         checksum = compute_priority_checksum(self._priority_tiles)
         if self._session.lost_sequence is None and self.status.priority_checksum == checksum:
             return
-        self._session.request_at = now + _MIN_TIMEOUT_S * retry_factor / 2
+        self._session.request_at = now + min_timeout_s * retry_factor / 2
         first_tile, stored_versions, priority_tiles = 0, list[StoredVersion](), list[int]()
         is_priority = set(self._priority_tiles).__contains__
         for tile in self.tiles:
