@@ -5,6 +5,7 @@ shard's least transit time stands for empty queues, so no clocks need to agree (
 """
 
 import statistics
+from collections import deque
 from typing import Final
 
 from tilemesh.nodes.feed_messages import (
@@ -27,9 +28,10 @@ _MAX_DELAY_S: Final = 40.0
 _MAX_FRACTION: Final = 0.6
 _MIN_FRACTION: Final = 0.03
 """Of the bit rate."""
-_MAX_HEADROOM: Final = 1.2
-_MIN_HEADROOM: Final = 0.9
-"""The budget's multiple of the intake: at the target delay, and from three times that on."""
+_HEADROOM: Final = 1.1
+"""The budget's multiple of the best recent intake, while batches are late."""
+_INTAKE_COUNT: Final = 15
+"""Intervals. One stalled branch lowers the intake, but not what the others can carry."""
 _INCREASE_PER_S: Final = 0.1
 """With empty queues."""
 
@@ -43,6 +45,7 @@ class CapacityEstimator:
         self._base_ticks: dict[int, tuple[SessionId, int]] = {}
         """By shard, the least transit time of its session, with the offset of the clocks."""
         self._delays_s: list[float] = []
+        self._intakes = deque[float](maxlen=_INTAKE_COUNT)
         self._byte_count, self._updated_at = 0, now
 
     def record_batch(self, now: float, batch: FeedViews) -> None:
@@ -58,10 +61,11 @@ class CapacityEstimator:
         elapsed_s, has_samples = now - self._updated_at, len(self._delays_s) >= _MIN_SAMPLE_COUNT
         if elapsed_s < (_INTERVAL_S if has_samples else _MAX_INTERVAL_S):
             return
-        self.delay_s = statistics.fmean(self._delays_s or [0.0])
-        if (excess := self.delay_s / _TARGET_DELAY_S - 1) > 0:
-            headroom = _MAX_HEADROOM - (_MAX_HEADROOM - _MIN_HEADROOM) * min(1.0, excess / 2)
-            bytes_per_s = min(self.bytes_per_s, headroom * self._byte_count / elapsed_s)
+        delays_s = self._delays_s or [0.0]
+        self.delay_s = statistics.fmean(delays_s)
+        self._intakes.append(self._byte_count / elapsed_s)
+        if (excess := statistics.median(delays_s) / _TARGET_DELAY_S - 1) > 0:
+            bytes_per_s = min(self.bytes_per_s, _HEADROOM * max(self._intakes))
         else:
             bytes_per_s = self.bytes_per_s * (1 - excess * _INCREASE_PER_S * elapsed_s)
         self.bytes_per_s = min(max(bytes_per_s, self._min_bytes_per_s), self._max_bytes_per_s)
