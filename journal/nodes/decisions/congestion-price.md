@@ -1,0 +1,73 @@
+# One price for views, reads and writes
+
+All figures are simulated, one run each. Seed 3101 was the tuning seed.
+
+## The problem
+
+`field` was usable 24 to 48 s after it was explored, and `field-1000` never. The credit limited only views, at an equal rate for each
+shard, and the scouts' waits were fixed by the plan. Nobody knew which part of the lag mattered.
+
+## The parts of the lag
+
+`python -m benchmarks.feed_lag` replays each tile's log for the area that each delta added. For each floor it finds the area at which the
+floor passed, and when that much area had reached each stage. `field` before the change, in seconds:
+
+| Floor | Seen at | On the scout | Read | Write and commit | On the leader | In the mesh |
+|---|---|---|---|---|---|---|
+| 0 | 135 | 8.4 | 0.8 | 1.3 | 1.8 | 0.8 |
+| 5 | 151 | 13.4 | 0.6 | 1.7 | 3.5 | 5.2 |
+| 9 | 160 | 13.9 | 3.6 | 3.0 | 0.2 | 2.3 |
+| 10 | 174 | 9.4 | 5.1 | 2.6 | 2.1 | 2.3 |
+| 11 | 186 | 5.9 | 1.1 | 2.5 | 4.0 | 1.3 |
+
+The waits are longest when they buy least: a floor's last percents are small gains, and by then the radios are idle.
+
+## Decision
+
+Work of *b* kB that gains *g* m² waits price × *b* / *g* seconds. A shard with a backlog so sends at *g* / price, which is Kelly's
+proportional fairness with area as the weight. [The architecture](../../../docs/architecture.md#admission-control) says who does what.
+
+- **The price is computed, not searched for.** Each batch states its shard's demand, so the price is their sum over the budget. A controller
+  that only multiplies needs eleven doublings from idle to `field-1000`'s peak, and each takes a flood of beacons.
+- **The budget is measured.** The limit is one or two relays above the tablet, at 75% of their radios while the tablet is at 40 to 55%.
+- **A node's own path corrects the price,** since one branch may stall while the others are free.
+- **A late batch is not a lost one.** Its timeout grows with the measured queueing delay.
+- **A batch's deltas share a packet.** Each had left as soon as it was fitted: 4,461 packets for 3,471 batches before, and 2,887 after.
+
+## A model for the choices
+
+A mission takes ten minutes, and its flights differ with every change. So we traced which reference voxels each scout's frames saw in two
+runs, and replayed those through a model of reads, writes and the feed with fixed latencies, in 2 s a policy. For the earlier policy it gave
+11,987 reads, 7,408 deltas and a lag of 19.7 s, against 12,305, 7,297 and 19.5 s in the run. Means of both traces, with an ample mesh:
+
+| Policy | Lag of the last floor, s | Writes' air, MB |
+|---|---|---|
+| Before | 19.6 | 16.9 |
+| The price on the leaders alone | 16.4 | 16.7 |
+| And on scouts, fixed at 100; at 50 | 16.0; 11.8 | 16.7; 19.5 |
+| Fixed at 60, and tiles join a batch at 40% of their cost | 11.6 | 17.6 |
+| Scouts follow the price in full | 10.2 to 13.3 | 18.1 to 19.2 |
+| The same with a mean of 15 s, at twice the price | 19.6 | 14.4 |
+
+A second of lag costs about 0.6 MB, so the waits cannot buy the 25 MB that were the goal. With a mesh of 4.5 kB/s, and one that stands for `field-1000`:
+
+| One change | 4.5 kB/s | `field-1000` |
+|---|---|---|
+| None | 15.2 | 51.2 |
+| **Incomplete tiles count a quarter** | 13.2 | 47.1 |
+| They count a tenth, for 20 s after their last change | 18.9 | 45.8 |
+| A batch takes only tiles with 40% of its best gain, not 15% | 17.0 | 51.7 |
+| With the quarter: shards that are 80% complete pay four times the price | 14.2 | 53.9 |
+
+Writing transit evidence of the nearest floors after 20 s gained under 1 s on the last floor.
+
+## What went wrong
+
+- **Scouts that follow the price in full oscillate.** Their writes are the demand that sets it. In the model, doubling their price wrote *more* deltas.
+- **Slowing scouts by the path's delay gained nothing.** In the first `field-1000`, evidence waited 23 to 35 s on the scouts, but views
+  were two thirds of the busiest relays' bytes, and reads and writes under a tenth. Hence the fourth root.
+- **A fixed budget of half the bit rate was twice too high.** The bare mesh carries 13 kB/s, but a mission's 4.5 to 8. Views waited 16 s in the median,
+  106 expired, and 655 requests asked for late batches again: the floors were at 76 to 93% after 335 s.
+- **A budget of 0.9 to 1.2 times the last intake spiralled down.** One relay held its batches for 22 s, the budget followed the intake to 3 kB/s, and
+  the floors were at 68 to 88% after 335 s. The budget now follows the best intake of 45 s, and the median delay.
+- **Demand that expired by the announced price was too low,** since a congested shard waits longer than that. The batch now states its wait.
