@@ -2,8 +2,10 @@
 
 import numpy as np
 import pytest
+from scipy import ndimage
 
 from testbed.localization.flights import FULL_SENSOR
+from testbed.map_safety import measure_depths
 from testbed.model.late_reads import create_holed_deck
 from testbed.model.rooms import DIRTY
 from testbed.model.scenes import render_frames
@@ -15,6 +17,9 @@ from tilemesh.nodes.tile_blocks import BLOCK_COUNT, NO_SURFACE, UNKNOWN_TIME, Ti
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.messages import ReadRequest
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.viewer.floor_plan import WALKABLE_SPACES
+from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.world.raycast import RayCaster
 
 GRID = TileGrid((0, 0, 0), (1, 1, 2))
 NO_TIMES = np.zeros(BLOCK_COUNT, np.uint32)
@@ -125,6 +130,43 @@ def test_unseen_collapse_is_later_than_every_observation(start_swarm):
     status = read_status(swarm)
     assert all(0 < observed_s <= 40 for observed_s in status["tile_observed_s"])
     assert (status["priority_seen_tiles"], status["priority_visit_s"]) == ([], None)
+
+
+def mark_pixels_seen_since(swarm, status, t):
+    """Return the pixels of floor 1 whose reported time is at least `t`."""
+    grid = swarm.plan.grid
+    times_s = np.array(status["tile_observed_s"], float).reshape(grid.shape[::-1])[1].T
+    times_s = np.kron(times_s, np.ones(TILE_CELLS[:2]))
+    for item in status["older_floor"]:
+        x, y, z = np.multiply(grid.get_tile_index(item["tile"]), (*TILE_CELLS[:2], 1))
+        is_older = convert_to_mask(int(item["squares"], 16))[:64].reshape(TILE_CELLS[:2])
+        times_s[x : x + 8, y : y + 8][is_older & (z == 1)] = item["observed_s"]
+    return np.kron(times_s >= t, np.ones((2, 2), bool))
+
+
+def test_floor_that_counts_as_seen_since_a_collapse_has_not_fallen(start_swarm):
+    fault = 'faults=[{at_s = 50, kind = "collapse", floors = [1]}]'
+    swarm = start_swarm("building.width_m=20", "duration_s=130", fault, *FULL_SENSOR)
+    swarm.run_for(51)
+    mark_tiles(swarm, 1, range(swarm.plan.grid.tile_count))
+    tablet_map = TabletMap(swarm.mission.directory.get_node_directory("tablet"))
+    centers = (np.moveaxis(np.indices(16 * np.array(swarm.plan.grid.shape[:2])), 0, -1) + 0.5) / 4
+    points = np.insert(centers, 2, 3.15, axis=-1).reshape(-1, 3)
+    before, after = (
+        measure_depths(RayCaster(swarm.world.get_building(t)), points).reshape(centers.shape[:2])
+        for t in (0, 51)
+    )
+    # The mapped surface overhangs each edge by a pixel.
+    is_fallen = (np.abs(before) < 0.1) & ndimage.binary_erosion(after > 0.65, np.ones((3, 3)))
+    assert is_fallen.sum() > 40
+    for _ in range(38):
+        swarm.run_for(2)
+        status, snapshot = read_status(swarm), tablet_map.archive.read_snapshot()
+        plan = tablet_map.get_floor_plan(snapshot, tablet_map.floors[1])
+        is_drawn = is_fallen & np.isin(plan.spaces, WALKABLE_SPACES) & (abs(plan.elevation_m) < 0.3)
+        is_seen = mark_pixels_seen_since(swarm, status, 51)
+        assert not (is_drawn & is_seen).any()
+    assert is_seen.mean() > 0.8
 
 
 def test_tile_is_not_observed_while_its_evidence_is_unsaved(start_swarm):
