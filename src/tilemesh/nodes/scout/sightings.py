@@ -41,6 +41,8 @@ _INTERVAL_S: Final = 20.0
 _REGION_INTERVAL_S: Final = 3.0
 _MAX_TILE_COUNT: Final = 48
 _TILE_BYTES: Final = 950
+_FIXED_BYTES: Final = 4000
+"""The reporter itself, and the free lists that the temporary objects of a frame fill."""
 
 
 class _SeenTile:
@@ -105,7 +107,7 @@ class SightingReporter:
 
     @property
     def nbytes(self) -> int:
-        return _TILE_BYTES * (len(self._tiles) + len(self._regions))
+        return _FIXED_BYTES + _TILE_BYTES * (len(self._tiles) + len(self._regions))
 
     def release_memory(self) -> bool:
         """Return False if nothing was held."""
