@@ -9,7 +9,9 @@ Drift correction and lost scouts.
 | [pose-correction](decisions/pose-correction.md) | Correct drift with a Kalman filter over unbounded walls and slabs, once drift is shown |
 | [bends-and-slopes](decisions/bends-and-slopes.md) | Use a wall only once it has proved straight, and check each frame against the last seconds |
 | [straight-walls-and-lost-scouts](decisions/straight-walls-and-lost-scouts.md) | Mix in a filter with exactly straight walls, and give a lost scout no timeout |
-| [small-turns](decisions/small-turns.md) | Notice a small turn from the azimuths of walls that two frames both see |
+| [small-turns](decisions/small-turns.md) | Notice a small turn from the azimuths of walls that two frames both see (replaced by pose-steps) |
+| [pose-steps](decisions/pose-steps.md) | Find a step from paired wall surfels, and from the commanded flight |
+| [rivals](decisions/rivals.md) | Compare every floor and the nearby bays, and let two scouts verify a floor only by shared objects |
 | [unique-matches](decisions/unique-matches.md) | A match must beat the other floors, by the raw depth images |
 | [verify-before-writing](decisions/verify-before-writing.md) | A pose is unverified until the map confirms it |
 

@@ -7,11 +7,16 @@ from typing import NamedTuple
 
 import numpy as np
 
+from tilemesh.evaluation.scoring.true_surface import TrueSurface
 from tilemesh.localization.localizer import Localizer
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.geometry import compute_yaw_rotation
 from tilemesh.protocol.messages import Quality
+from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
+
+WRITE_INTERVAL_FRAMES = 12
+MIN_NOVELTY_M2 = 1
 
 
 class Outcome(NamedTuple):
@@ -35,29 +40,72 @@ class MappedWorld:
         self.world, self.render_frame = world, cache(world.render_frame)
         self.scout_ids = [n for n in world.flight_plan.flights if len(world.get_frame_times(n))]
         self.odometry = world.scenario.declared_odometry
-        self._model, self._states = SceneModel(), {}
+        self._model, self._states, self._views = SceneModel(), {}, {}
         for node_id in self.scout_ids:
             self._write_flight(node_id, mapped_s)
-        self.get_view = cache(self._build_view)
 
     def _create_localizer(self, start):
         levels_m = self.world.building.floor_levels_m
         return Localizer(self.world.grid, levels_m, 1, start, self.odometry)
 
-    def _build_view(self, tile):
-        state = self._states.get(tile) or self._model.create_state()
-        return self._model.build_view(state, Quality.GEOMETRY)
-
     def _write_flight(self, node_id, until_s):
-        model, store = self._model, SampleStore(self.world.grid)
-        localizer = self._create_localizer("surveyed")
+        store, localizer = SampleStore(self.world.grid), self._create_localizer("surveyed")
         for index, t in enumerate(self.world.get_frame_times(node_id, until_s)):
             store.add_frame(localizer.correct_frame(t, self.render_frame(node_id, index)))
         for tile in store.list_tiles():
-            state, base = self._states.get(tile) or model.create_state(), self._build_view(tile)
-            store.record_view(tile, base)
-            if payload := model.fit_delta(store.take_samples(tile), base).payload:
-                self._states[tile] = model.merge_delta(state, base, payload)
+            self._write_tile(store, tile)
+
+    def _write_tile(self, store, tile):
+        """Return the view that the delta was based on."""
+        model, base = self._model, self.get_view(tile)
+        store.record_view(tile, base)
+        if payload := model.fit_delta(store.take_samples(tile), base).payload:
+            state = self._states.get(tile) or model.create_state()
+            self._states[tile] = model.merge_delta(state, base, payload)
+            del self._views[tile]
+        return base
+
+    def get_view(self, tile):
+        if tile not in self._views:
+            state = self._states.get(tile) or self._model.create_state()
+            self._views[tile] = self._model.build_view(state, Quality.GEOMETRY)
+        return self._views[tile]
+
+    def fly_sortie(self, offset_m, yaw_deg, flight_s):
+        """Fly and map again, with one error about the entrance. Return a record for each frame."""
+        rows, pivot = [], np.array(self.world.flight_plan.stations[0].position)
+        for node_id in self.scout_ids:
+            flight, localizer = (
+                self.world.flight_plan.flights[node_id],
+                self._create_localizer("placed"),
+            )
+            store = SampleStore(self.world.grid)
+            for index, t in enumerate(
+                self.world.get_frame_times(node_id, flight.launch_s + flight_s)
+            ):
+                frame = displace_frame(self.render_frame(node_id, index), pivot, offset_m, yaw_deg)
+                frame = localizer.correct_frame(t, frame)
+                error_m = math.dist(frame.position, flight.get_position(t))
+                radius_m = max(localizer.uncertainty_m, BASE_UNCERTAINTY_M)
+                rows.append(
+                    (node_id, t - flight.launch_s, localizer.is_verified, error_m, radius_m)
+                )
+                for tile in localizer.list_match_tiles(t):
+                    localizer.record_view(t, tile, self.get_view(tile))
+                if localizer.is_verified:
+                    store.pose_error_m = localizer.uncertainty_m
+                    store.add_frame(frame)
+                for tile in store.list_tiles() if index % WRITE_INTERVAL_FRAMES == 0 else ():
+                    if store.get_novelty(tile) > MIN_NOVELTY_M2:
+                        localizer.record_view(t, tile, self._write_tile(store, tile))
+        return np.rec.fromrecords(rows, names="node_id,flown_s,is_verified,error_m,radius_m")
+
+    def measure_precision(self):
+        """Return the share of the map's vertices within 0.15 m of the true surface."""
+        grid, extract = self.world.grid, self._model.extract_surface
+        vertices = [extract(grid, tile, self.get_view(tile)).vertices for tile in self._states]
+        truth = TrueSurface(self.world.building, grid.cell_m, 0.15)
+        return (truth.measure_distances(np.concatenate(vertices).astype(float), 0.15) < 0.15).mean()
 
     def fly_scout(self, node_id, start, error_s, offset_m=(0, 0, 0), yaw_deg=0, timeout_s=40):
         """The error begins at `error_s`. So does the localizer, unless `start` is "surveyed"."""

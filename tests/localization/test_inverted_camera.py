@@ -22,7 +22,7 @@ def invert_frame(frame):
 
 
 @pytest.mark.parametrize("is_inverted", [False, True])
-def test_turn_check_alone_stops_turned_scouts(monkeypatch, is_inverted):
+def test_wall_check_alone_stops_turned_scouts(monkeypatch, is_inverted):
     monkeypatch.setattr(MotionCheck, "_find_contradicting_frame", lambda *_: None)
     stopped_count = 0
     for start_s, yaw_deg in [(30, 8), (40, -8), (50, 8), (60, -8)]:

@@ -182,6 +182,25 @@ def test_two_restarted_scouts_that_disagree_write_nothing(start_swarm, offset_m,
     assert not swarm.read_history("submit")
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_restarted_scout_that_is_one_floor_off_is_not_verified_by_another(start_swarm, seed):
+    fault = '{kind = "crash", target = "scouts", count = 4, at_s = 1, duration_s = 9}'
+    swarm = start_swarm(*FULL_SENSOR, "building.floors=4", f"faults=[{fault}]", f"seed={seed}")
+    scout = swarm.scout_ids[-1]
+    displace_scout(swarm.world, scout, 5, offset_m=(0, 0, 3))
+    swarm.run_for(39)
+    assert scout in {e.destination for e in swarm.list_deliveries(PointOffer)}
+    assert not list_write_times(swarm, scout)
+
+
+def test_restarted_scouts_offer_their_points_to_one_replica(start_swarm):
+    fault = '{kind = "crash", target = "drones", count = 8, at_s = 0.1, duration_s = 25}'
+    settings = "building.width_m=48", "building.floors=1", "swarm.drones=8", "swarm.replicas=5"
+    swarm = start_swarm(*FULL_SENSOR, *settings, "duration_s=70", f"faults=[{fault}]")
+    swarm.wait_until(lambda: len({e.source for e in swarm.list_deliveries(PointOffer)}) > 3)
+    assert len({e.destination for e in swarm.list_deliveries(PointOffer)} - {*swarm.scout_ids}) == 1
+
+
 def test_paused_scout_is_unverified_until_it_matches_and_sheds_nothing(start_swarm):
     fault = '{kind = "pause", target = "scouts", count = 4, at_s = 15, duration_s = 6}'
     swarm = start_swarm(*FULL_SENSOR, EXPLORE, f"faults=[{fault}]")

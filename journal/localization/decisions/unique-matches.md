@@ -64,6 +64,8 @@ ways, so that the first to offer need not wait 8 s. A lone late scout no longer 
 
 ## What remains
 
+[Rivals](rivals.md) and [pose steps](pose-steps.md) have since dealt with the second to fourth point.
+
 - **A reset within 5 s of the launch** cannot be decided. In one world the software starts 4 s late at the entrance. In the other the
   drone has flown 2 m, its odometry has restarted, and the building lies 2 m farther on. No map exists, and all inputs are equal.
 - **A true place that is not compared.** If the true floor is unmapped, and 150 m² of it equal the claimed floor, the inputs are

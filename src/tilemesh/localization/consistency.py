@@ -28,12 +28,13 @@ from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes, Codes, Records, as_int
 from tilemesh.model.sampling.frame_sampling import classify_normal
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS, TileGrid
+from tilemesh.protocol.pose_error import UNCERTAINTY_UNIT_M
 
 POINT_DTYPE: Final = np.dtype(
     [
         ("position", np.float32, 3),
         ("seen_s", np.float32),
-        ("uncertainty_m", np.float32),  # of the pose from which it was seen
+        ("uncertainty", np.uint8),  # of the pose from which it was seen, in `UNCERTAINTY_UNIT_M`
         ("id", np.int32),  # its landmark, or 0
         ("normal", np.int8, 3),  # times `NORMAL_SCALE`
         ("direction", np.int8),  # -1 in an unused record
@@ -116,7 +117,8 @@ def add_points(
                 point["normal"][axis] = round(NORMAL_SCALE * normal[axis])
             point["id"], point["direction"] = matches[index]["id"], classify_normal(normal)
             point["is_structure"], point["is_trusted"] = matches[index]["kind"] != FACET, True
-            point["seen_s"], point["uncertainty_m"] = now, uncertainty_m
+            point["seen_s"] = now
+            point["uncertainty"] = min(round(uncertainty_m / UNCERTAINTY_UNIT_M), 255)
             count += 1
     return count
 
@@ -159,7 +161,8 @@ def compare_frame(
                     is_hit |= abs(gap_m) < MAX_GAP_M / 2 and abs(j - column) < 2
         result = results[direction]
         result["agreement_count"] += is_hit
-        max_gap_m = math.hypot(MAX_GAP_M, max(uncertainty_m, point["uncertainty_m"]))
+        radius_m = max(uncertainty_m, point["uncertainty"] * UNCERTAINTY_UNIT_M)
+        max_gap_m = math.hypot(MAX_GAP_M, radius_m)
         if image.depth[row, column] > 0 and min_gap_m > max_gap_m:
             result["conflict_count"] += 1
             result["conflict_s"] = max(result["conflict_s"], point["seen_s"])

@@ -8,9 +8,8 @@ import numpy as np
 
 from tilemesh.localization.gap_detector import MIN_GAP_S
 from tilemesh.localization.localizer import Localizer, StartKind
-from tilemesh.localization.scan_matching import locate_cells
 from tilemesh.model.field.views import TileView
-from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.hardware import Disk, FlightPhase, FlightState, Platform, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
@@ -22,8 +21,17 @@ _MAX_LAUNCH_FLOWN_S: Final = 5.0
 """A boot in flight this long after the launch is a restart."""
 _ENTRANCE_HEIGHT_M: Final = 2.0
 """Of the entrance's point above a drone that stands on the ground, at most."""
+_PLACEMENT_RADIUS_M: Final = 2.0
+"""A later sortie that launches this near its entrance knows its floor and its bay."""
 _MAX_CALL_OPERATIONS: Final = 60e6
 """A slow chip reads no position for as long as this takes."""
+_ENTRANCE_INTERVAL_S: Final = 8.0
+"""Reads keep the way to the leader of the entrance's tile current, where restarted scouts meet."""
+
+
+def _find_nearest_tile(grid: TileGrid, position: Vector) -> int:
+    indices = np.subtract(position, grid.origin) // grid.tile_size_m
+    return grid.get_tile_id(*indices.clip(0, np.subtract(grid.shape, 1)).astype(int).tolist())
 
 
 class CorrectedPlatform:
@@ -38,8 +46,8 @@ class CorrectedPlatform:
         is_flying = state.phase is FlightPhase.FLYING
         self._start_flight_m = plan.navigation.speed_m_s * flown_s * is_flying
         """The farthest that the drone may have flown before `_start_position`."""
-        self._entrance_tile = int(locate_cells(plan.grid, np.array([plan.entrance]))[0][0])
-        self._has_read_entrance = self._entrance_tile < 0
+        self.entrance_tile = _find_nearest_tile(plan.grid, plan.entrance)
+        self._entrance_read_s: float | None = None
         self.has_restarted_before_map = False
         """After this boot, neither the tiles in sight nor the entrance were mapped."""
         self._waypoint: tuple[Vector, float] | None = None
@@ -116,18 +124,21 @@ class CorrectedPlatform:
         if (localizer := self.localizer) is None:
             return []
         tiles = localizer.list_match_tiles(now)
-        is_entrance_due = localizer.is_only_restarted and not self._has_read_entrance
-        if is_entrance_due and localizer.is_in_unmapped_space:
-            return list(dict.fromkeys([self._entrance_tile, *tiles]))
+        is_due = self._entrance_read_s is None or now > self._entrance_read_s + _ENTRANCE_INTERVAL_S
+        is_needed = self.has_restarted_before_map or localizer.is_in_unmapped_space
+        if is_due and is_needed and localizer.is_only_restarted:
+            return list(dict.fromkeys([self.entrance_tile, *tiles]))
         return tiles
 
     def record_view(self, now: float, tile: int, view: TileView) -> None:
         if (localizer := self.localizer) is None:
             return
         localizer.record_view(now, tile, view)
-        self._has_read_entrance |= tile == self._entrance_tile
+        if tile == self.entrance_tile:
+            self._entrance_read_s = now
         if (
-            self._has_read_entrance
+            self._entrance_read_s is not None
+            and not self._plan.sortie.has_map  # Its drones may share a placement error.
             and localizer.is_only_restarted
             and localizer.is_in_unmapped_space
         ):
@@ -138,11 +149,15 @@ class CorrectedPlatform:
             return "restart"
         navigation = self._plan.navigation
         x, y, z = np.subtract(self._start_position, self._plan.entrance).tolist()
-        is_surveyed = math.hypot(x, y) <= navigation.surveyed_radius_m + self._start_flight_m
-        is_surveyed &= (
-            abs(z) <= max(_ENTRANCE_HEIGHT_M, navigation.surveyed_radius_m) + self._start_flight_m
-        )
-        return "surveyed" if is_surveyed or not navigation.has_continuous_poses else "unsurveyed"
+        has_map = self._plan.sortie.has_map
+        radius_m = max(navigation.surveyed_radius_m, _PLACEMENT_RADIUS_M * has_map)
+        is_near = math.hypot(x, y) <= radius_m + self._start_flight_m
+        is_near &= abs(z) <= max(_ENTRANCE_HEIGHT_M, radius_m) + self._start_flight_m
+        if not navigation.has_continuous_poses:
+            return "surveyed"
+        if not is_near:
+            return "unsurveyed"
+        return "placed" if has_map else "surveyed"
 
     def _is_valid_position(self, position: Vector) -> bool:
         return math.dist(position, self._plan.entrance) < _MAX_DISTANCE_M  # False for NaN.
@@ -167,8 +182,12 @@ class CorrectedPlatform:
         if self.localizer and self.localizer.is_correcting:
             position = tuple((position - self.localizer.correction_m).tolist())
             yaw_rad -= self.localizer.correction_rad
+        if self.localizer:
+            self.localizer.record_waypoint(position)
         self._platform.set_waypoint(position, yaw_rad)
 
     def land(self) -> None:
         self._waypoint = None
+        if self.localizer:
+            self.localizer.record_waypoint(None)
         self._platform.land()

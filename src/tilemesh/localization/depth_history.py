@@ -32,18 +32,28 @@ _NEIGHBORHOOD_M: Final = (0.75, 0.75, 0.1, 0.5)
 """In the columns of a patch, so that a neighbour also has its direction."""
 _INTERIOR_COUNT: Final = 9
 """The patches in the neighbourhood of one that is not at an edge, which a ray may just miss."""
+_MAX_CONFLICT_COUNT, _MAX_CONFLICT_FRACTION = 4, 0.005
+"""Outliers and edges explain this many conflicts, plus this fraction of the agreeing cells."""
+_HOLE_DEPTH_M: Final = 0.12
 _DEBRIS_RADIUS_M: Final = 2.0
 """The horizontal distance from a new hole within which its debris lies."""
 
 
 class DepthAgreement(NamedTuple):
-    """Counts of cells."""
-
     agreement_count: int
-    conflict_count: int
-    """Free cells in which two rays end, and cells of a slab that rays pass through."""
-    unexplained_count: int
-    """The conflicts that no collapse explains: all but holes in slabs and the debris under them."""
+    """Of cells."""
+    objects: Doubles
+    """The centres of the free cells in which two rays end."""
+    holes: Doubles
+    """A point just inside the slab, for each of its cells that rays pass through."""
+
+    def is_refuted(self, *, allows_collapse: bool = False) -> bool:
+        """A collapse explains holes, and the debris under them."""
+        conflict_count = len(self.objects) + len(self.holes)
+        if allows_collapse:
+            x, y, z = (self.objects[:, None] - self.holes).transpose(2, 0, 1)
+            conflict_count = (~((np.hypot(x, y) < _DEBRIS_RADIUS_M) & (z < 0)).any(axis=1)).sum()
+        return conflict_count > _MAX_CONFLICT_COUNT + _MAX_CONFLICT_FRACTION * self.agreement_count
 
 
 class DepthHistory:
@@ -93,15 +103,15 @@ class DepthHistory:
         cells, hit_counts = np.unique(free_hits // _CELL_M, axis=0, return_counts=True)
         objects = (cells[hit_counts > 1] + 0.5) * _CELL_M
         slabs = patches[patches[:, DIRECTION_COLUMN] >= 4, :4]
-        hole_count, is_debris = 0, np.zeros(len(objects), bool)
-        for patch in slabs[votes[patches[:, DIRECTION_COLUMN] >= 4] < -1]:
-            if (np.abs(slabs - patch) < _NEIGHBORHOOD_M).all(axis=1).sum() >= _INTERIOR_COUNT:
-                hole_count += 1
-                x, y, z = (objects - patch[:3]).T
-                is_debris |= (np.hypot(x, y) < _DEBRIS_RADIUS_M) & (z < 0)
-        return DepthAgreement(
-            int((votes > 0).sum()), len(objects) + hole_count, int((~is_debris).sum())
-        )
+        holes = np.array(
+            [
+                patch
+                for patch in slabs[votes[patches[:, DIRECTION_COLUMN] >= 4] < -1]
+                if (np.abs(slabs - patch) < _NEIGHBORHOOD_M).all(axis=1).sum() >= _INTERIOR_COUNT
+            ]
+        ).reshape(-1, 4)
+        holes[:, 2] += _HOLE_DEPTH_M * np.where(holes[:, DIRECTION_COLUMN] == 4, -1, 1)
+        return DepthAgreement(int((votes > 0).sum()), objects, holes[:, :3].astype(float))
 
 
 @compile_kernel

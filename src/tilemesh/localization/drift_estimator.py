@@ -23,7 +23,7 @@ from tilemesh.localization.planes import (
     locate_pixel,
     transform_vector,
 )
-from tilemesh.model.kernel import Record, Records
+from tilemesh.model.kernel import Floats, Record, Records
 from tilemesh.model.sampling.frame_sampling import classify_normal
 from tilemesh.protocol.geometry import Vector
 
@@ -71,8 +71,8 @@ class DriftEstimator:
     def __init__(self) -> None:
         self._anchors = np.zeros(_LEVEL_COUNT * _LEVEL_SIZE, _ANCHOR_DTYPE)
         self._anchors["due_s"], self._frame_count = np.inf, 0
-        self._log_likelihoods = np.zeros((4, len(_DRIFTS_M), len(_JITTERS_M)))
-        self._slab_filters = np.zeros((2, len(_DRIFTS_M), len(_JITTERS_M)))
+        self._log_likelihoods = np.zeros((4, len(_DRIFTS_M), len(_JITTERS_M)), np.float32)
+        self._slab_filters = np.zeros((2, len(_DRIFTS_M), len(_JITTERS_M)), np.float32)
         self._slab_id, self._slab_z, self._slab_s = 0, math.inf, 0.0
         self._slab_tilt = 0.0, 0.0, 0.0
         self._slope_sums, self._slab_position = np.zeros(3), np.zeros(3)
@@ -147,7 +147,7 @@ def _compute_density(residual_m: float, variance: float) -> float:
 
 @compile_kernel
 def _add_slab_step(
-    filters: Doubles, log_likelihoods: Doubles, step_m: float, elapsed_s: float
+    filters: Floats, log_likelihoods: Floats, step_m: float, elapsed_s: float
 ) -> None:
     """Update each hypothesis's Kalman filter: the slab's height above its latest measurement."""
     for i in range(len(_DRIFTS_M)):
@@ -163,7 +163,7 @@ def _add_slab_step(
 
 
 @compile_kernel
-def _add_slab_tilt(log_likelihoods: Doubles, previous: Vector, latest: Vector) -> None:
+def _add_slab_tilt(log_likelihoods: Floats, previous: Vector, latest: Vector) -> None:
     """Weigh the attitude noises by two normals of one slab, each given as (x, y, variance)."""
     square_rad2 = (latest[0] - previous[0]) ** 2 + (latest[1] - previous[1]) ** 2
     for j, tilt_rad in enumerate(_TILTS_RAD):
@@ -220,7 +220,7 @@ def _test_anchors(
     now: float,
     position: Doubles,
     image: WindowImage,
-    log_likelihoods: Doubles,
+    log_likelihoods: Floats,
 ) -> int:
     """Add the residual of the oldest visible anchor along each axis, and return their count."""
     count = 0
@@ -248,7 +248,7 @@ def _test_anchors(
 
 
 @compile_kernel
-def _compute_posterior(log_likelihoods: Doubles, posterior: Doubles) -> None:
+def _compute_posterior(log_likelihoods: Floats, posterior: Doubles) -> None:
     """Normalize `log_likelihoods`, and marginalize each axis's jitter."""
     for i in range(len(posterior)):
         posterior[i] = _PRIOR[i]

@@ -35,15 +35,15 @@ from tilemesh.protocol.geometry import Vector
 UNUSED, FACET, WALL, SLAB, HEADING = range(5)
 LANDMARK_DTYPE: Final = np.dtype(
     [
-        ("anchor", np.float64, 3),
-        ("normal", np.float64, 3),
-        ("normal_variance", np.float64),
-        ("radius_m", np.float64),
+        ("anchor", np.float32, 3),
+        ("normal", np.float32, 3),
+        ("normal_variance", np.float32),
+        ("radius_m", np.float32),
         ("seen_s", np.float64),
-        ("retention_s", np.float64),
-        ("kind", np.int32),
-        ("heading", np.int32),  # a wall's HEADING landmark
-        ("quadrant", np.int32),
+        ("retention_s", np.float32),
+        ("kind", np.int8),
+        ("heading", np.int8),  # a wall's HEADING landmark
+        ("quadrant", np.int8),
         ("id", np.int32),  # equals the index modulo STATE_SIZE, and changes when it is reused
     ]
 )

@@ -1,7 +1,8 @@
 """One drone's corrected pose, its uncertainty, and whether it is verified.
 
 A pose is verified from a surveyed launch until a discontinuity: a restart, a gap in the positions,
-a jump, or frames that contradict each other or the map. Only `PoseVerifier` verifies it again.
+a jump, or frames that contradict each other or the map. Only `PoseVerifier` verifies it again,
+unless the walls refute a jump that was merely suspected.
 """
 
 import math
@@ -27,6 +28,8 @@ from tilemesh.localization.motion_check import MotionCheck
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
 from tilemesh.localization.pose_verifier import Match, PoseVerifier
+from tilemesh.localization.step_predictor import StepPredictor, SuspectedJump
+from tilemesh.localization.wall_check import WallCheck
 from tilemesh.model.field.layout import DIRECTION_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import ChargeOperations, Records, ignore_operations
@@ -36,8 +39,8 @@ from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import OdometryKind
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M, PoseState
 
-StartKind = Literal["surveyed", "unsurveyed", "restart"]
-"""A launch from the entrance or from elsewhere, or a boot at any later time."""
+StartKind = Literal["surveyed", "placed", "unsurveyed", "restart"]
+"""A launch exactly at an entrance, roughly there, or elsewhere; or a boot at any later time."""
 
 _EXACT_PROBABILITY: Final = 0.05
 """Below this probability of drift, a correction stops."""
@@ -60,9 +63,8 @@ _COARSE_PROBABILITY: Final = 0.98
 _DECLARED_DRIFT_PROBABILITY: Final = 0.3
 """Enough to correct odometry that is declared to drift."""
 _STOP_PROBABILITY: Final = 0.5
-_UP_DIRECTION: Final = 4
 _POINT_CAPACITY: Final = 1024
-_OBJECT_BYTES: Final = 38_000
+_OBJECT_BYTES: Final = 46_000
 _YAW_RATE_SIGMA_RAD_S: Final = math.radians(2) / 60
 _MIN_NOISE: Final = (0.025, math.radians(0.5))
 """Of one frame's position and attitude."""
@@ -115,6 +117,10 @@ class Localizer:
         self._slopes = np.zeros((2, 3))
         self._drift = drift_estimator.DriftEstimator()
         self._motion_check = MotionCheck(charge_operations)
+        self._wall_check = WallCheck(charge_operations)
+        self._step_predictor = StepPredictor(speed_m_s)
+        self._suspected_jump: SuspectedJump | None = None
+        """Set while it is the only reason that the pose is unverified."""
         self._jump_detector = JumpDetector(speed_m_s, self._motion_check.verify_jump)
         self._points, self._point_count = np.zeros(_POINT_CAPACITY, consistency.POINT_DTYPE), 0
         self._is_tile_used = np.zeros(grid.tile_count, bool)
@@ -142,7 +148,9 @@ class Localizer:
         as declared. It is 0 only for odometry that is declared exact, and needs no correction."""
         arrays = self._state, self._covariance, self._landmarks, self._points, self._is_tile_used
         self._fixed_bytes = sum(array.nbytes for array in arrays) + _OBJECT_BYTES
-        self._fixed_bytes += self._drift.nbytes + self._motion_check.nbytes
+        self._fixed_bytes += (
+            self._drift.nbytes + self._motion_check.nbytes + self._wall_check.nbytes
+        )
         self._reset_filter(0.0, 0.0)
         if start != "surveyed":
             self._start_verification(-math.inf, -math.inf)
@@ -190,6 +198,10 @@ class Localizer:
         self._jump_detector.track_position(now, current_position)
         self._gap_detector.track_position(now, current_position, is_flying)
 
+    def record_waypoint(self, waypoint: Vector | None) -> None:
+        """`waypoint` is in the odometry's coordinates, and None for a landing."""
+        self._step_predictor.waypoint = waypoint
+
     def correct_frame(
         self, now: float, frame: SensorFrame, current_position: Vector | None = None
     ) -> SensorFrame:
@@ -213,10 +225,11 @@ class Localizer:
             self._has_jumped = self.is_correcting = True
             self._start_verification(self._mapped_s + _EPSILON_S, self._mapped_s)
         self._mapped_s = now
-        if (trusted_s := self._motion_check.check_frame(now, frame, jump)) is not None:
+        if (trusted_s := self._check_motion(now, frame, jump)) is not None:
             self._handle_wrong_motion(now, trusted_s)
         elif self._jump_detector.has_diverged:
             self._handle_wrong_motion(now, self._frame_s)
+        self._check_step(now, frame, current_position)
         is_exact = self.is_verified and not self.is_correcting
         is_exact &= self._drift.drift_probability < _DECLARED_DRIFT_PROBABILITY
         if is_exact and self._alert_s < now < self._frame_s + _MONITOR_INTERVAL_S:
@@ -279,25 +292,46 @@ class Localizer:
         return relocalization.thin_points(self._select_points())
 
     def compare_peer_points(self, peer_points: Records) -> None:
-        """Verify the pose if it agrees with that of another restarted scout.
-
-        Scouts on two floors share no slab, so the nominal floor levels check the height too.
-        """
+        """Verify the pose if it agrees with that of another restarted scout."""
         if not (self._verifier and self.is_only_restarted):
             return
-        points = self._select_points()
-        floors = points[points["direction"] == _UP_DIRECTION]
-        heights_m = floors["position"][:, 2]
-        heights_m[:] = self._levels_m[np.abs(heights_m[:, None] - self._levels_m).argmin(axis=1)]
-        if match := self._verifier.match_peer_points(points, np.concatenate([peer_points, floors])):
+        if match := self._verifier.match_peer_points(self._select_points(), peer_points):
             self._accept_match(match)
+
+    def _check_motion(self, now: float, frame: SensorFrame, jump: Doubles | None) -> float | None:
+        """If the frames contradict the odometry, return the time of one from before the error."""
+        trusted_s = self._motion_check.check_frame(now, frame, jump)
+        if trusted_s is not None or jump is not None:
+            self._wall_check.clear_frames()
+            self._step_predictor.clear_positions()
+        step_s = self._wall_check.check_frame(
+            now, frame, self._motion_check.noise, self._drift.drift_m
+        )
+        if step_s is None:
+            return trusted_s
+        self._motion_check.keep_latest_frame()
+        self._step_predictor.clear_positions()
+        return step_s
+
+    def _check_step(self, now: float, frame: SensorFrame, current_position: Vector | None) -> None:
+        """After a step that may be a jump, be unverified until the walls or the map confirm it."""
+        predictor = self._step_predictor
+        position = (predictor.waypoint and current_position) or tuple(frame.position.tolist())
+        jump = predictor.check_position(now, position)
+        if jump and not self._wall_check.refutes_jump(*jump):
+            was_verified = self.is_verified
+            self._start_verification(jump.trusted_s + _EPSILON_S, jump.trusted_s)
+            self._suspected_jump = jump if was_verified else None
+        elif self._suspected_jump and self._wall_check.refutes_jump(*self._suspected_jump):
+            self._end_verification()
 
     def _start_verification(self, doubt_s: float, trusted_s: float) -> PoseVerifier:
         """Match only the points from `doubt_s` on, since earlier ones may have another error."""
+        self._suspected_jump = None
         if self._verifier is None:
-            height_m = math.nan if self._position is None else self._position[2]
+            anchor = None if self._position is None else self._position + self.correction_m
             self._verifier = PoseVerifier(
-                self._grid, self._levels_m, height_m + self.correction_m[2], self._charge_operations
+                self._grid, self._levels_m, anchor, self._charge_operations
             )
             self._query_s, self.trusted_s = doubt_s, trusted_s
         else:
@@ -314,7 +348,7 @@ class Localizer:
             self._points["seen_s"] >= self._query_s
         )
         self._verifier, self._doubt_s, self._start = None, math.inf, "surveyed"
-        self.is_lost, self._wrong_motion_count = False, 0
+        self.is_lost, self._wrong_motion_count, self._suspected_jump = False, 0, None
         self._clear_conflicts()
 
     def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
@@ -329,6 +363,8 @@ class Localizer:
         state, covariance, position = self._state, self._covariance, np.array(frame.position, float)
         if self._position is None:
             self._position, self._frame_s = position, now
+            if self._verifier and self._start == "placed":
+                self._verifier.anchor = position
         step, drift_m = position - self._position, _DRIFT_MARGIN * self._drift.drift_m
         jitter_m, tilt_rad = map(max, _MIN_NOISE, self._drift.estimate_noise())
         self._motion_check.noise = jitter_m, tilt_rad
@@ -360,14 +396,15 @@ class Localizer:
             self.uncertainty_m,
             now,
         )
-        if self._verifier:
-            self._verifier.depths.add_frame(image, camera, rotation)
         if image.depth.size <= coarse_points.MAX_PIXEL_COUNT:
             self._charge_operations(coarse_points.PIXEL_OPERATIONS * image.depth.size)
             blocks = coarse_points.extract_blocks(image)
             self._point_count = consistency.add_block_points(
                 self._points, self._point_count, blocks, camera, rotation, now
             )
+        if self._verifier:
+            self._verifier.depths.add_frame(image, camera, rotation)
+            self._verifier.record_heights(self._select_points())
         self._charge_operations(
             planes.PIXEL_OPERATIONS * min(frame.depth.size, planes.MAX_PIXEL_COUNT)
             + pose_filter.UPDATE_OPERATIONS * (1 + 2 * len(found))

@@ -13,11 +13,11 @@ from collections import deque
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.localization.planes import Doubles, compute_projections, transform_vector
 from tilemesh.localization.pose_filter import rotate_offset
-from tilemesh.localization.turn_check import TurnCheck
 from tilemesh.model.kernel import ChargeOperations, Floats, Integers, Records, as_int
 from tilemesh.protocol.hardware import SensorFrame
 
@@ -27,6 +27,9 @@ _GRID_SIZE: Final = 12
 _HISTORY_FRAME_COUNT: Final = 10
 """A scanning scout turns once in fewer frames."""
 _THUMBNAIL_PIXEL_COUNT: Final = 16 * 12
+_DEPTH_UNIT_M: Final = 0.001
+_MAX_DEPTH_M: Final = 65.0
+"""Beyond any sensor's range, so it stands for inf."""
 _FRAME_DTYPE: Final = np.dtype(
     [
         ("camera", np.float64, 3),  # the position without `total_jump`
@@ -34,8 +37,8 @@ _FRAME_DTYPE: Final = np.dtype(
         ("unprojection", np.float64, (3, 3)),
         ("thumbnail_projection", np.float64, (3, 3)),
         ("shape", np.int32, 2),
-        ("grid_depths", np.float32, _GRID_SIZE**2),  # NaN where invalid
-        ("thumbnail", np.float32, _THUMBNAIL_PIXEL_COUNT),  # see `_pool_depths`
+        ("grid_depths", np.uint16, _GRID_SIZE**2),  # in `_DEPTH_UNIT_M`; 0 where invalid
+        ("thumbnail", np.uint16, _THUMBNAIL_PIXEL_COUNT),  # see `_pool_depths`
         ("thumbnail_shape", np.int32, 2),
         ("thumbnail_focal_length", np.float64),
     ]
@@ -76,13 +79,11 @@ class MotionCheck:
         self._conflict_counts: deque[float] = deque([math.inf], _WINDOW_FRAME_COUNT)
         self._frames = np.zeros(_HISTORY_FRAME_COUNT, _FRAME_DTYPE)
         """Oldest first."""
-        self._frames["grid_depths"] = np.nan
         self._times_s = deque([0.0] * _HISTORY_FRAME_COUNT, _HISTORY_FRAME_COUNT)
         self._total_jump = np.zeros(3)
         self._unverified_count = 0
         """The frames of the history that precede a step that may hide a jump."""
         self._step_conflict_count = 0.0
-        self._turn_check = TurnCheck()
         self._is_jump_ambiguous = False
         """Whether depths since the last checked frame favour flight without refuting a jump."""
         self.noise = 0.0, 0.0
@@ -114,12 +115,6 @@ class MotionCheck:
         offsets = _compute_offsets(self._frames, frame.position - self._total_jump)
         index = self._find_contradicting_frame(latest, offsets, image)
         trusted_s = None if index is None else self._times_s[index]
-        if trusted_s is None:
-            self._charge_operations(_COMPARE_OPERATIONS)
-            grids = offsets.reshape(-1, _GRID_SIZE, _GRID_SIZE, 3)
-            trusted_s = self._turn_check.check_frame(
-                grids, self._times_s, (depth, projection, unprojection), self.noise[1]
-            )
         self.is_unexplained = False
         if trusted_s is None and self._unverified_count:
             trusted_s = self._verify_step(latest, offsets, image)
@@ -127,13 +122,16 @@ class MotionCheck:
         if trusted_s is None and jump is not None and self._is_jump_ambiguous:
             trusted_s = self._times_s[-1]
         self._is_jump_ambiguous = False
-        if trusted_s is not None:
-            self._turn_check.clear_results()
-            self._frames["grid_depths"], self._frames["thumbnail"] = np.nan, 0
-            self._unverified_count = 0
         self._frames[:-1], self._frames[-1:] = self._frames[1:], latest
         self._times_s.append(now)
+        if trusted_s is not None:
+            self.keep_latest_frame()
         return trusted_s
+
+    def keep_latest_frame(self) -> None:
+        """Discard the earlier frames, whose pose has another error."""
+        self._frames["grid_depths"][:-1], self._frames["thumbnail"][:-1] = 0, 0
+        self._unverified_count = 0
 
     def verify_jump(self, frame: SensorFrame, jump: Doubles) -> bool | None:
         """Return whether `frame` fits the earlier ones better without `jump`, or None if unclear.
@@ -181,7 +179,7 @@ class MotionCheck:
         _sample_depths(depth, record["grid_depths"])
         thumbnail, shift = _pool_depths(depth, step), (1 - step) / (2 * step)
         if min(depth.shape) >= _GRID_SIZE:  # Sparser rays give false conflicts.
-            record["thumbnail"][: thumbnail.size] = thumbnail.ravel()
+            record["thumbnail"][: thumbnail.size] = np.rint(thumbnail.ravel() / _DEPTH_UNIT_M)
         record["thumbnail_shape"] = thumbnail.shape
         scaling = np.array([[1 / step, 0, shift], [0, 1 / step, shift], [0, 0, 1]])
         record["thumbnail_projection"] = scaling @ projection
@@ -244,7 +242,7 @@ def _pool_depths(depth: Floats, step: int) -> Floats:
                     second_m = min(second_m, max(first_m, depth[i, j]))
                     first_m, count = min(first_m, depth[i, j]), count + 1
         if count:
-            pooled[row, column] = second_m if count > 1 else first_m
+            pooled[row, column] = min(second_m if count > 1 else first_m, _MAX_DEPTH_M)
     return pooled
 
 
@@ -259,10 +257,10 @@ def _locate_grid_pixel(index: int, height: int, width: int) -> tuple[int, int]:
 
 
 @compile_kernel
-def _sample_depths(depth: Floats, grid_depths: Floats) -> None:
+def _sample_depths(depth: Floats, grid_depths: NDArray[np.uint16]) -> None:
     for index in range(_GRID_SIZE**2):
         depth_m = depth[_locate_grid_pixel(index, depth.shape[0], depth.shape[1])]
-        grid_depths[index] = depth_m if 0 < depth_m < np.inf else np.nan
+        grid_depths[index] = round(depth_m / _DEPTH_UNIT_M) if 0 < depth_m < _MAX_DEPTH_M else 0
 
 
 @compile_kernel
@@ -272,7 +270,8 @@ def _compute_offsets(frames: Records, camera: Doubles) -> Floats:
     for frame_index, frame in enumerate(frames):
         height, width = as_int(frame["shape"][0]), as_int(frame["shape"][1])
         translation, unprojection = frame["camera"] - camera, frame["unprojection"]
-        for index, depth_m in enumerate(frame["grid_depths"]):
+        for index, units in enumerate(frame["grid_depths"]):
+            depth_m = units * _DEPTH_UNIT_M if units else np.nan
             row, column = _locate_grid_pixel(index, height, width)
             ray = transform_vector(unprojection, (float(column), float(row), 1.0))
             for axis in range(3):
@@ -332,7 +331,9 @@ def _compare_frames(
         offset[0], offset[1], _ = rotate_offset(offset, -error[3])
     for index, frame in enumerate(frames):
         height, width = as_int(frame["thumbnail_shape"][0]), as_int(frame["thumbnail_shape"][1])
-        depth = frame["thumbnail"][: height * width].copy().reshape(height, width)
+        depth = np.empty((height, width), np.float32)
+        for pixel in range(height * width):
+            depth[pixel // width, pixel % width] = frame["thumbnail"][pixel] * _DEPTH_UNIT_M
         projection, focal_length = (
             frame["thumbnail_projection"].copy(),
             frame["thumbnail_focal_length"],

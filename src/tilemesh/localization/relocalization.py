@@ -7,6 +7,7 @@ import math
 from typing import Final
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_kernel
 from tilemesh.localization.consistency import MAX_GAP_M, NORMAL_SCALE
@@ -28,6 +29,9 @@ SEARCH_OPERATIONS: Final = 3_000_000
 _BIN_M: Final = 0.25
 _HALF_BIN_COUNT: Final = 15
 """The search covers 3.75 m each way, less than half the usual distance between columns."""
+_HALF_REPETITION_BIN_COUNT: Final = 48
+_MIN_REPETITION_FRACTION: Final = 0.1
+"""Of the score without a shift. The views cover only a part of the next bay."""
 _YAW_STEP_RAD: Final = math.radians(2)
 _HALF_YAW_COUNT: Final = 11
 _PEAK_COUNT: Final = 4
@@ -136,17 +140,45 @@ def thin_points(points: Records) -> Records:
     return points[np.unique(keys, axis=0, return_index=True)[1]]
 
 
+def list_repetitions(reference: Reference, points: Records) -> list[Doubles]:
+    """Return translations beyond the search's range with which the walls of `points` fit too."""
+    walls = thin_points(points[points["is_structure"] & (points["direction"] < 4)])
+    size = _HALF_REPETITION_BIN_COUNT
+    scores = _score_shifts(walls, reference.patches, np.zeros(3), 0.0, (0, size))
+    min_score = max(_MIN_REPETITION_FRACTION * scores[0, size, size], _MIN_SUPPORT**2)
+    near = slice(size - _HALF_BIN_COUNT, size + _HALF_BIN_COUNT + 1)
+    scores[:, near, near] = 0
+    np.maximum(scores, scores[:, ::-1, ::-1].copy(), out=scores)  # A period has both signs.
+    return [np.array([x, y, 0]) for _, x, y in _find_peaks(scores, min_score)]
+
+
 def _list_peaks(walls: Records, patches: Floats, pivot: Doubles, rise_m: float) -> list[PoseShift]:
+    scores = _score_shifts(walls, patches, pivot, rise_m, (_HALF_YAW_COUNT, _HALF_BIN_COUNT))
+    peaks = _find_peaks(scores, _MIN_SUPPORT**2)
+    return [PoseShift(pivot, yaw_rad, np.array([x, y, rise_m])) for yaw_rad, x, y in peaks]
+
+
+def _score_shifts(
+    walls: Records, patches: Floats, pivot: Doubles, rise_m: float, half_counts: tuple[int, int]
+) -> NDArray[np.uint16]:
+    """Return (yaw, x, y), with `half_counts` bins of yaw and of translation on each side of 0."""
     groups = (walls[walls["direction"] == direction] for direction in range(4))
     walls = np.concatenate([group[:: 1 + len(group) // _MAX_VOTER_COUNT] for group in groups])
-    scores = _count_votes(walls, patches, pivot, rise_m).prod(axis=0, dtype=np.uint16)
-    peaks: list[PoseShift] = []
-    while len(peaks) < _PEAK_COUNT and scores.max() >= _MIN_SUPPORT**2:
-        yaw, x, y = map(int, np.unravel_index(scores.argmax(), scores.shape))
-        translation = (x - _HALF_BIN_COUNT) * _BIN_M, (y - _HALF_BIN_COUNT) * _BIN_M, rise_m
-        yaw_rad = (yaw - _HALF_YAW_COUNT) * _YAW_STEP_RAD
-        peaks.append(PoseShift(pivot, yaw_rad, np.array(translation)))
-        xs, ys = (slice(max(i - _PEAK_RADIUS_BINS, 0), i + _PEAK_RADIUS_BINS + 1) for i in (x, y))
+    votes = _count_votes(walls, patches, pivot, rise_m, *half_counts)
+    return np.asarray(votes.prod(axis=0, dtype=np.uint16))
+
+
+def _find_peaks(scores: NDArray[np.uint16], min_score: float) -> list[tuple[float, float, float]]:
+    """Return the yaw and translation of the highest peaks. Overwrites `scores`."""
+    peaks: list[tuple[float, float, float]] = []
+    while len(peaks) < _PEAK_COUNT and scores.max() >= min_score:
+        indices = np.array(np.unravel_index(scores.argmax(), scores.shape))
+        bins = indices - np.array(scores.shape) // 2
+        yaw_rad, x, y = (bins * (_YAW_STEP_RAD, _BIN_M, _BIN_M)).tolist()
+        peaks.append((yaw_rad, x, y))
+        xs, ys = (
+            slice(max(i - _PEAK_RADIUS_BINS, 0), i + _PEAK_RADIUS_BINS + 1) for i in indices[1:]
+        )
         scores[:, xs, ys] = 0
     return peaks
 
@@ -166,12 +198,19 @@ def _search_rise(points: Records, patches: Floats) -> float:
 
 
 @compile_kernel
-def _count_votes(walls: Records, patches: Floats, pivot: Doubles, rise_m: float) -> Bytes:
+def _count_votes(
+    walls: Records,
+    patches: Floats,
+    pivot: Doubles,
+    rise_m: float,
+    half_yaw_count: int,
+    half_bin_count: int,
+) -> Bytes:
     """Return (axis, yaw, x, y): the points along each axis that each shift aligns."""
-    size = 2 * _HALF_BIN_COUNT + 1
-    votes = np.zeros((2, 2 * _HALF_YAW_COUNT + 1, size, size), np.uint8)
+    size = 2 * half_bin_count + 1
+    votes = np.zeros((2, 2 * half_yaw_count + 1, size, size), np.uint8)
     voters = np.zeros(votes.shape[1:], np.uint8)
-    angles = (np.arange(len(voters)) - _HALF_YAW_COUNT) * _YAW_STEP_RAD
+    angles = (np.arange(len(voters)) - half_yaw_count) * _YAW_STEP_RAD
     cosines, sines = np.cos(angles), np.sin(angles)
     for index in range(len(walls)):
         position, direction = walls[index]["position"], walls[index]["direction"]
@@ -183,8 +222,8 @@ def _count_votes(walls: Records, patches: Floats, pivot: Doubles, rise_m: float)
             for yaw in range(len(voters)):
                 dx = patch[0] - pivot[0] - x * cosines[yaw] + y * sines[yaw]
                 dy = patch[1] - pivot[1] - x * sines[yaw] - y * cosines[yaw]
-                first_i = math.floor(dx / _BIN_M) + _HALF_BIN_COUNT
-                first_j = math.floor(dy / _BIN_M) + _HALF_BIN_COUNT
+                first_i = math.floor(dx / _BIN_M) + half_bin_count
+                first_j = math.floor(dy / _BIN_M) + half_bin_count
                 for i in range(max(first_i, 0), min(first_i + 2, size)):
                     for j in range(max(first_j, 0), min(first_j + 2, size)):
                         votes[direction >> 1, yaw, i, j] += voters[yaw, i, j] != index + 1

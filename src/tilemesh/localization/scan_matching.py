@@ -144,6 +144,17 @@ class Reference:
             float(np.ptp(times_s)) if len(times_s) else 0.0,
         )
 
+    def are_near(self, positions: Doubles, radius_m: float) -> NDArray[np.bool_]:
+        """Return whether each position has a patch within `radius_m` along every axis."""
+        bounds = np.searchsorted(self.patches[:, 0], positions[:, :1] + (-radius_m, radius_m))
+        return np.array(
+            [
+                (np.abs(self.patches[start:stop, 1:3] - position[1:]) < radius_m).all(axis=1).any()
+                for position, (start, stop) in zip(positions, bounds, strict=True)
+            ],
+            bool,
+        )
+
     def are_free(self, positions: Doubles) -> NDArray[np.bool_]:
         tiles, cells = locate_cells(self._grid, positions)
         is_free = np.zeros(len(positions), bool)
@@ -160,6 +171,17 @@ def locate_cells(
     indices, cells = np.divmod(((positions - grid.origin) // grid.cell_m).astype(int), TILE_CELLS)
     is_inside = ((indices >= 0) & (indices < grid.shape)).all(axis=1)
     return np.where(is_inside, grid.get_tile_id(*indices.T), -1), cells
+
+
+def rank_wall_tiles(grid: TileGrid, points: Records) -> list[int]:
+    return rank_tiles(grid, points["position"][points["direction"] < 4])
+
+
+def rank_tiles(grid: TileGrid, positions: Doubles | Floats) -> list[int]:
+    """Return the tiles of `positions`, the one with the most first."""
+    tiles = locate_cells(grid, positions)[0]
+    tiles, counts = np.unique(tiles[tiles >= 0], return_counts=True)
+    return list(map(int, tiles[np.argsort(-counts, kind="stable")]))
 
 
 @compile_kernel

@@ -10,6 +10,7 @@ from tilemesh.localization.localizer import Localizer
 from tilemesh.localization.planes import fit_windows
 from tilemesh.localization.relocalization import search_pose
 from tilemesh.localization.scan_matching import PoseShift, Reference
+from tilemesh.localization.wall_check import WallCheck
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.sampling.sample_store import SampleStore
 from tilemesh.model.scene_model import SceneModel
@@ -39,5 +40,6 @@ def load_localization_kernels() -> None:
     points = np.zeros(1, POINT_DTYPE)
     reference, depths = Reference(grid, {0: view}, points), DepthHistory(ignore_operations)
     search_pose(reference, points)
+    WallCheck(ignore_operations).refutes_jump(0.0, np.ones(2))
     depths.add_frame(fit_windows(frame), frame.position, np.eye(3))
     depths.compare_frames(reference, PoseShift(frame.position, 0.0, np.zeros(3)))

@@ -1,7 +1,8 @@
 """Lets scouts that all restarted before the first write start the map.
 
 No map can verify their poses then. But restarts leave independent errors, so two scouts whose
-surface points agree are both right. They exchange them through the leader of a tile nearby.
+surface points agree are both right. They exchange them through the leader of the entrance's
+tile, which is the same for all.
 """
 
 import math
@@ -26,8 +27,6 @@ _CODED_DTYPE: Final = np.dtype([("position", "<u2", 3), ("direction", "u1"), ("i
 _MAX_POINT_COUNT: Final = 256
 _OFFER_COUNT: Final = 4
 _OFFER_BYTES: Final = 200
-_GROUP_LAYER_COUNT: Final = 4
-"""Scouts in this many layers of tiles ask one leader, since a stairwell shows them one wall."""
 _FIRST_DELAY_S: Final = 4.0
 _INTERVAL_S: Final = 8.0
 
@@ -47,25 +46,25 @@ class OfferTable:
 
     def __init__(self, context: "NodeContext") -> None:
         self._context = context
-        self._offers: dict[int, tuple[list[float], PointOffer]] = {}
-        """By scout, with the mean position of the points."""
+        self._offers: dict[int, tuple[list[float], PointOffer, int | None]] = {}
+        """By scout, with the mean position of the points, and the peer that they were sent to."""
         self.nbytes = 0
 
     def handle_offer(self, now: float, source: int, offer: PointOffer) -> None:
         if len(points := _read_coded_points(offer.points)) == 0:
             return
         offers, center = self._offers, points["position"].mean(axis=0).tolist()
-        offers.pop(source, None)
-        if offers:
-            peer = min(offers, key=lambda scout: math.dist(offers[scout][0], center))
+        peer = offers.pop(source)[2] if source in offers else None
+        if offers:  # The nearest scout may never see the same surface, so it alternates.
+            peer = min(offers, key=lambda n: (n == peer, math.dist(offers[n][0], center)))
             for scout, points_offer in ((source, offers[peer][1]), (peer, offer)):
                 self._context.send_message(
                     now, scout, points_offer, TrafficClass.DELTA, key="points"
                 )
         if len(offers) == _OFFER_COUNT:
             del offers[next(iter(offers))]
-        offers[source] = center, offer
-        self.nbytes = sum(_OFFER_BYTES + len(stored.points) for _, stored in offers.values())
+        offers[source] = center, offer, peer
+        self.nbytes = sum(_OFFER_BYTES + len(stored.points) for _, stored, _ in offers.values())
 
 
 class PointExchange:
@@ -79,17 +78,15 @@ class PointExchange:
         context, localizer = self._context, self._context.platform.localizer
         if now < self._offer_s or not (localizer and context.platform.has_restarted_before_map):
             return
-        if not (localizer.is_only_restarted and (tiles := localizer.list_match_tiles(math.inf))):
+        if not (localizer.is_only_restarted and len(points := localizer.list_thinned_points())):
             return
-        points = localizer.list_thinned_points()
         points = points[:: 1 + len(points) // _MAX_POINT_COUNT]
         coded = np.zeros(len(points), _CODED_DTYPE)
         units = np.rint((points["position"] - context.plan.grid.origin) / _UNIT_M)
         coded["position"] = units.clip(0, np.iinfo(np.uint16).max)
         coded["direction"], coded["is_structure"] = points["direction"], points["is_structure"]
-        x, y, z = context.plan.grid.get_tile_index(tiles[0])
-        tile = context.plan.grid.get_tile_id(x, y, z - z % _GROUP_LAYER_COUNT)
-        leader, offer = self._directory.get_tile_route(tile).target, PointOffer(coded.tobytes())
+        leader = self._directory.get_tile_route(context.platform.entrance_tile).target
+        offer = PointOffer(coded.tobytes())
         context.send_message(now, leader, offer, TrafficClass.DELTA, key="points")
         self._offer_s = now + _INTERVAL_S * context.mesh.get_retry_factor()
 

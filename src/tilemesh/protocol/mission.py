@@ -81,6 +81,8 @@ class Sortie(msgspec.Struct, frozen=True):
     first_epoch: int = 0
     """It follows the epochs that earlier sorties may have used, whether or not they did."""
     checkpoint_digest: int = 0
+    has_map: bool = False
+    """Whether the checkpoint has surface, against which the drones correct their placement."""
 
 
 def count_sortie_epochs(replica_count: int) -> int:

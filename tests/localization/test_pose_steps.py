@@ -1,0 +1,59 @@
+"""Sudden errors that are too small for the speed limit, and sound flight that resembles them."""
+
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from testbed.localization.flights import DRIFT, build_flight_world
+from testbed.localization.pose_steps import count_outcomes, list_flights
+from tilemesh.localization.localizer import Localizer
+from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.hardware import SensorFrame
+
+NOISE = "sensor.attitude_noise_deg=0.5", "sensor.dropout=0.05", "sensor.outliers=0.005"
+FORWARD = np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])
+
+
+@pytest.mark.parametrize("settings", [(), DRIFT, ("swarm.navigation=explore",)])
+def test_every_step_of_half_a_metre_and_five_degrees_is_noticed(settings):
+    world, random = build_flight_world(*NOISE, *settings, "seed=51"), np.random.default_rng(0)
+    plan, counts = world.create_mission_plan(b""), Counter()
+    for flight in list_flights(world, 110):
+        counts.update(count_outcomes(plan, flight, random, errors=[(0.5, 5)]))
+    assert counts["errors of each kind"] >= 6
+    assert counts["missed 0.5 m and 5 degrees"] == counts["false alarms"] == 0
+    assert counts["unverified frames"] < 0.02 * counts["frames"]
+
+
+def list_verified_states(odometry_xs, true_xs=None, waypoint_xs=None):
+    """Fly along x. With `true_xs`, a wall at x = 9 comes into sight."""
+    localizer, states = Localizer(TileGrid((0, 0, 0), (4, 1, 1)), (0,), speed_m_s=1), []
+    for index, x in enumerate(odometry_xs):
+        depth_m = np.inf if true_xs is None or true_xs[index] < 4 else 9 - true_xs[index]
+        frame = SensorFrame(None, None, np.array([x, 2, 1.5]), FORWARD, (32, 32, 31.5, 23.5), 8)
+        frame = replace(frame, depth=np.full((48, 64), depth_m, np.float32))
+        localizer.record_waypoint(waypoint_xs and (waypoint_xs[index], 2, 1.5))
+        localizer.correct_frame(index / 2, frame, tuple(frame.position))
+        states.append(localizer.is_verified)
+    return states
+
+
+STEADY_XS = [0.5 * index for index in range(16)]
+PAUSED_XS = [x - 0.45 * (x > 5) for x in STEADY_XS]
+
+
+def test_step_against_the_command_unverifies_a_steered_scout_without_any_surface():
+    assert all(list_verified_states(STEADY_XS, waypoint_xs=[12] * 16))
+    assert list_verified_states(PAUSED_XS, waypoint_xs=[12] * 16) == [True] * 11 + [False] * 5
+
+
+def test_pause_at_a_waypoint_is_no_jump():
+    assert all(list_verified_states(PAUSED_XS, waypoint_xs=[5.05] * 12 + [12] * 4))
+
+
+def test_pause_of_an_autopilot_counts_as_a_jump_unless_a_wall_shows_it():
+    assert not list_verified_states(PAUSED_XS)[-1]
+    assert list_verified_states(PAUSED_XS, true_xs=PAUSED_XS)[-1]
+    assert not list_verified_states(PAUSED_XS, true_xs=STEADY_XS)[-1]
