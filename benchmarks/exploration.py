@@ -71,6 +71,7 @@ def format_result(swarm, seen_s, zones, planned_s):
     drones = swarm.list_drones()
     flying_count = sum(node.get_flight_state().phase is FlightPhase.FLYING for node in drones)
     air_bytes = sum(PACKET_AIR_BYTES + AIR_PER_BYTE * size for size in swarm.message_sizes)
+    air_bytes += swarm.broadcast_air_bytes.total()
     frame_count = sum(len(node.captures) for node in swarm.launched_nodes)
     return (
         f"explored {max(explored_s):.0f} s (floors' mean {np.mean(explored_s):.0f}, "

@@ -13,12 +13,14 @@ import msgspec
 import numpy as np
 from scipy.sparse.csgraph import connected_components, shortest_path
 
+from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.mesh import Neighbour
 from tilemesh.nodes.navigation.messages import Passages, Swath
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import RegionDispatcher, ScoutState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, FlightState
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.radio import HOME_CHANNEL_COUNT
 from tilemesh.replication.wire import encode_message
 from tilemesh.world.motion.drone import Capture, Drone
 from tilemesh.world.radio.site import RadioSite
@@ -115,7 +117,7 @@ class Node:
     def set_search_blocked(self, is_blocked):
         self.is_search_blocked = is_blocked
 
-    def broadcast(self, now, payload, receivers=None):
+    def broadcast(self, now, payload, receivers):
         self.swarm.broadcasts.append((self.node_id, payload, receivers))
         return True
 
@@ -190,10 +192,15 @@ class Swarm:
         if not broadcasts:
             return
         positions = np.array([node.get_position() for node in self.launched_nodes])
-        channels = np.arange(len(positions)) % max(radio.shared_channel * radio.channels - 1, 1)
+        link = SimpleNamespace(
+            channel_count=min(radio.channels, HOME_CHANNEL_COUNT),
+            tablet_ids=self.plan.tablet_ids,
+            scout_ids=self.plan.scout_ids,
+        )
+        channels = np.array([LinkContext.get_channel(link, n) for n in range(len(positions))])
         for source, payload, receivers in broadcasts:
             message = _BROADCAST_DECODER.decode(payload)
-            used_channels = np.unique(channels if receivers is None else channels[receivers])
+            used_channels = np.unique(channels[list(receivers)])
             air_bytes = len(used_channels) * (len(payload) + _BROADCAST_OVERHEAD_BYTES)
             self.broadcast_air_bytes[type(message).__name__] += air_bytes
             is_heard = self._measure_distances(positions, source) <= radio.range_m

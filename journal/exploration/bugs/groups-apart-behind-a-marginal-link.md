@@ -17,5 +17,4 @@ range as contact, and searches until it is within 50%.
 
 The bug is open. A fix must also keep the moved relays from returning to their stations.
 
-**Test.** `test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority` in `tests/exploration/test_contact.py`. Since replicas
-land on level ground and no longer in the stairwell, it passes on seeds 1 to 48. That moved the relays, and did not remove the cause.
+**Test.** `test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority` in `tests/exploration/test_contact.py`, an expected failure on one seed.

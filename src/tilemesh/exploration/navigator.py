@@ -249,7 +249,8 @@ class Navigator:
         must_return = False
         if links.uplink is None and is_mobile:
             reserve_s = self._estimate_reserve_s(position, search.contact_position)
-            must_return = is_memory_low or not has_work or state.remaining_s < reserve_s
+            has_work &= state.remaining_s >= reserve_s  # A relay without an uplink may leave.
+            must_return = is_memory_low or not has_work
             must_return &= not (links.neighbours or self.is_relay)
             must_return |= sensing_s < reserve_s
         search.is_spare = self._may_spare and self._table.cells is not None

@@ -145,10 +145,13 @@ class Pilot:
         self._view_sine = 0.9 * math.sin(math.atan(height / 2 / fy))
         view_rad = 2 * math.atan(width / 2 / fx)
         self._turned_rad += view_rad
-        waypoint = None
+        waypoint = stop = None
+        is_cautious = now < self._caution_s
+        if self.is_changing_floor and self.passages.apply_passages(now, is_cautious=is_cautious):
+            self._path, stop = None, self.voxels.point
         if self._path and now < self._plan_s and not self.has_arrived:
             waypoint = self._path.find_waypoint(self.voxels)
-        waypoint = waypoint or self._plan_path(now, select_target)
+        waypoint = waypoint or self._plan_path(now, select_target) or stop
         yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
         if self.voxels.has_seen_thin_object:
             self._caution_s = now + _CAUTION_S
@@ -272,8 +275,6 @@ class Pilot:
 
     def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
         voxels, grid, flags = self.voxels, self.grid, self._table.flags
-        if self.is_changing_floor:
-            self.passages.apply_passages(now, is_cautious=now < self._caution_s)
         tree = build_tree(voxels.window, voxels.point, grid.extent)
         is_enclosed = len(tree) < _MIN_TREE_SIZE and now > self._unenclosed_s + _ENCLOSED_TIMEOUT_S
         if is_enclosed and (self.has_clear_start or self._turned_rad > math.tau):

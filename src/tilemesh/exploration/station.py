@@ -13,6 +13,10 @@ from tilemesh.protocol.stations import estimate_flight_s
 
 NEAR_STATION_SHARE: Final = 0.2
 """Of the nominal range. A relay in flight costs the mesh more than one beside its station."""
+_LATE_STATION_SHARE: Final = 0.33
+"""The same for a replica that is late, since its shard takes no writes until it has landed."""
+_DUE_SHARE: Final = 0.9
+"""Of the estimated flight, after which a replica is late."""
 _TOLERANCE_PER_FLIGHT: Final = 0.5
 """Each metre of flight without progress on the station's floor widens the tolerance by this."""
 _TIMEOUT_FACTOR: Final = 3.0
@@ -29,6 +33,7 @@ class StationApproach:
         flight_s = float(estimate_flight_s(plan, position, station))
         self._timeout_s = now + _TIMEOUT_FACTOR * flight_s + self._margin_s
         self._least_distance_m, self._progress_s = math.inf, now
+        self._due_at = now + _DUE_SHARE * flight_s
         self.has_site = False
         """Whether the latest target is where the drone lands."""
 
@@ -61,8 +66,7 @@ class StationApproach:
         if is_on_floor and distance_m < self._least_distance_m:
             self._least_distance_m, self._progress_s = distance_m, now
         stalled_m = (now - self._progress_s) * plan.navigation.speed_m_s
-        return (
-            is_on_floor
-            and distance_m
-            < NEAR_STATION_SHARE * plan.radio.range_m + _TOLERANCE_PER_FLIGHT * stalled_m
-        )
+        late_m = max(now - self._due_at, 0) * plan.navigation.speed_m_s
+        range_m = plan.radio.range_m
+        tolerance_m = min(NEAR_STATION_SHARE * range_m + late_m, _LATE_STATION_SHARE * range_m)
+        return is_on_floor and distance_m < tolerance_m + _TOLERANCE_PER_FLIGHT * stalled_m

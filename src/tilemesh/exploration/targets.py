@@ -35,7 +35,7 @@ _PROBE_DEPTH: Final = 4
 _FULL_TURN_FRAMES: Final = 4
 _OUTDOOR_SITE_COST: Final = 50.0
 _SLOPE_SITE_COST: Final = 15.0
-"""Per voxel of uneven ground. From stairs, a drone can drop to below its floor."""
+"""Per voxel of uneven ground at the floor's level, from which a drone can drop to below it."""
 
 
 class TransitWeights(NamedTuple):
@@ -301,7 +301,7 @@ def select_landing_site(
             while z >= lowest_z and not has_state(window, OCCUPIED, x, y, z):
                 z -= 1
             low, high = min(low, z), max(high, z)
-        cost += _SLOPE_SITE_COST * max(high - low - 1, 0)
+        cost += _SLOPE_SITE_COST * max(high - low - 1, 0) * (low <= lowest_z + 1)
         if low >= lowest_z and cost < least:
             best, least = index, cost
     return best

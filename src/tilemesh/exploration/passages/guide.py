@@ -24,7 +24,7 @@ _STALL_FLIGHT: Final = 25.0
 """In voxels. After this flight without progress, a drone avoids the passage ahead."""
 _STEPS: Final = (4.0, 10.0)
 """The least and the largest flight that one plan counts, so that hovering is no progress either."""
-_SEARCH_WEIGHT: Final = 1.0
+_SEARCH_WEIGHT: Final = 1.5
 """The farther a drone has searched for an opening, the farther it flies to a known one."""
 
 
@@ -48,10 +48,11 @@ class PassageGuide:
         first, last = np.searchsorted(heights, (z - direction, goal_z)) - (direction < 0)
         return range(first, last, direction)
 
-    def apply_passages(self, now: float, *, is_cautious: bool) -> None:
+    def apply_passages(self, now: float, *, is_cautious: bool) -> bool:
         """Mark the known passages as free in the voxel map, unless it shows an obstacle there.
 
-        A cautious drone, or one with an unverified pose, removes the marks instead.
+        A cautious drone, or one with an unverified pose, removes the marks instead. Return whether
+        any were removed, which outdates the waypoint.
         """
         voxel_map, passages = self._voxels, self._table.list_passages(now)
         window, point, block_count = voxel_map.window, voxel_map.point, len(passages)
@@ -60,8 +61,9 @@ class PassageGuide:
         if is_verified:
             block_count += voxels.block_passages(window, voxel_map.labels, point, passages, margin)
         is_trusted = is_verified and not is_cautious
-        block_count += voxels.mark_passages(window, point, passages, margin, is_trusted)
-        self._charge(voxels.BLOCK_OPERATIONS * block_count)
+        count, has_cleared = voxels.mark_passages(window, point, passages, margin, is_trusted)
+        self._charge(voxels.BLOCK_OPERATIONS * (block_count + count))
+        return has_cleared
 
     def add_seen_passages(self, now: float) -> None:
         voxel_map, heights = self._voxels, self._table.slab_heights
@@ -104,7 +106,9 @@ class PassageGuide:
         if math.dist((x, y), point[:2]) >= _LOOK_DISTANCE:
             self.heading_rad = math.atan2(y - point[1], x - point[0])
         self._charge(route.CROSSING_OPERATIONS * int(counts[:2].max()) * len(tree))
-        return route.select_route_target(way, tree, self._voxels.visit_counts, search_cost)
+        limits = -math.inf, *self._table.slab_heights.tolist(), math.inf
+        behind_z, visit_counts = limits[slabs[0] + 1 - way.direction], self._voxels.visit_counts
+        return route.select_route_target(way, tree, visit_counts, search_cost, float(behind_z))
 
     @property
     def _margin(self) -> int:

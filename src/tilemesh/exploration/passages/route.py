@@ -35,7 +35,7 @@ class RouteWeights(NamedTuple):
     """Added per height that no passage covers, which the camera must see from a slope."""
     blind_climb: float = 3.5
     """Per height through slabs without a known passage."""
-    search: float = 40.0
+    search: float = 50.0
     """For leaving the known passages."""
     path: float = 0.6
     visit: float = 1.0
@@ -137,11 +137,18 @@ def estimate_cost(route: Route, point: Vector, search_cost: float) -> tuple[floa
 
 
 @compile_kernel
-def select_route_target(route: Route, tree: Records, visit_counts: Bytes, search: float) -> int:
-    """Return the node that leads farthest along `route`. `search` is as in `estimate_cost`."""
+def select_route_target(
+    route: Route, tree: Records, visit_counts: Bytes, search_cost: float, behind_z: float
+) -> int:
+    """Return the node that leads farthest along `route`, and not back beyond the height `behind_z`.
+
+    `search_cost` is as in `estimate_cost`.
+    """
     best, least, weights = 0, np.inf, route.weights
     for index, node in enumerate(tree):
-        cost = estimate_cost(route, (1.0 * node.x, 1.0 * node.y, 1.0 * node.z), search)[0]
+        if route.direction * (node.z - behind_z) <= 1:
+            continue
+        cost = estimate_cost(route, (1.0 * node.x, 1.0 * node.y, 1.0 * node.z), search_cost)[0]
         cost += weights.path * node.cost + weights.narrow * node.is_narrow
         cost += weights.visit * visit_counts[get_slot(node.x >> 2, node.y >> 2, node.z >> 2)]
         if cost < least:

@@ -23,7 +23,7 @@ PASSAGE: Final = np.dtype(
         ("slab", np.uint8),
         ("is_blocked", np.bool_),  # A drone has seen an obstacle in the box.
         ("is_avoided", np.bool_),  # Not shared: this drone has found no way to the box.
-        ("is_marked", np.bool_),  # Not shared: it is free in this drone's voxel map.
+        ("is_marked", np.bool_),  # Not shared: it may be free in this drone's voxel map.
         ("found_at", np.float32),
         ("heard_at", np.float32),  # Its last broadcast in range; -inf if it has changed since.
     ],
@@ -77,7 +77,7 @@ class PassageTable:
         slabs = np.searchsorted(self.slab_heights, start[:, 2], side="right")
         passages = np.zeros(len(coded), PASSAGE)
         passages["start"], passages["stop"], passages["slab"] = start, stop, slabs
-        passages["is_blocked"] = coded["state"] & _BLOCKED
+        passages["is_blocked"] = passages["is_marked"] = coded["state"] & _BLOCKED
         passages["found_at"], passages["heard_at"] = now - coded["state"] % _BLOCKED, heard_at
         is_valid: Mask = np.searchsorted(self.slab_heights, stop[:, 2]) > slabs
         is_valid &= (passages["stop"] > start).all(axis=1)
@@ -111,7 +111,7 @@ def _merge_passages(known: Records, passages: Records) -> Records:
         for row in rows[:count]:
             overlap = _measure_overlap(row, passage)
             if passage.is_blocked and overlap and not row.is_blocked:
-                row.is_blocked, row.heard_at = True, passage.heard_at
+                row.is_blocked, row.is_marked, row.heard_at = True, True, passage.heard_at
             if row.is_blocked and not passage.is_blocked:
                 is_new &= overlap == 0
             elif overlap >= _COVERED_SHARE * volume:

@@ -36,6 +36,7 @@ _MIN_RUNS: Final = (9, 3)
 _BOXES_PER_RUN: Final = 2
 _MIN_SIDE: Final = 5
 _BOX_SPACING: Final = 6
+_BLOCKED_MARGIN: Final = 8
 _MIN_OBSTACLE_VOXELS: Final = 4
 """Fewer occupied voxels can be outliers. They stay occupied, but do not block the whole box."""
 
@@ -142,25 +143,27 @@ def block_passages(
                     weight = _MIN_OBSTACLE_VOXELS if labels[slot] & THIN else 1
                     count, block_count = count + weight * count_bits(occupied), block_count + 1
         if count >= _MIN_OBSTACLE_VOXELS and not passage.is_blocked:
-            passage.is_blocked, passage.heard_at = True, -math.inf
+            passage.is_blocked, passage.is_marked, passage.heard_at = True, True, -math.inf
     return block_count
 
 
 @compile_kernel
 def mark_passages(
     window: Integers, point: Vector, passages: Records, margin: int, is_trusted: bool
-) -> int:
-    """Make the unknown voxels of the open passages free; return the count of blocks visited.
+) -> tuple[int, bool]:
+    """Mark the open passages as free; return the blocks visited, and whether any were cleared.
 
-    A box that was marked, and is blocked or no longer trusted, becomes unknown again.
+    A box that is no longer trusted becomes unknown again. So does the space around a newly blocked
+    one, since what the drone has seen there may be as outdated.
     """
-    block_count = 0
+    block_count, has_cleared = 0, False
     for is_free in (False, True):
         for passage in passages:
             is_open = is_trusted and not passage.is_blocked
             if is_open != is_free or not (is_free or passage.is_marked):
                 continue
-            start, stop = _crop_box(passage, point, margin * is_free)
+            inset = margin if is_free else -_BLOCKED_MARGIN * passage.is_blocked
+            start, stop = _crop_box(passage, point, inset)
             passage.is_marked = is_free and (passage.is_marked or start != stop)
             for x in range(start[0] >> 2, stop[0] + 3 >> 2):
                 for y in range(start[1] >> 2, stop[1] + 3 >> 2):
@@ -168,5 +171,5 @@ def mark_passages(
                         masks, box = window[get_slot(x, y, z)], get_box_mask(x, y, z, start, stop)
                         masks[FREE] &= ~box
                         masks[FREE] |= box * is_free & ~masks[OCCUPIED]
-                        block_count += 1
-    return block_count
+                        block_count, has_cleared = block_count + 1, has_cleared or not is_free
+    return block_count, has_cleared

@@ -16,7 +16,7 @@ from tilemesh.model.kernel import ChargeOperations, Floats, Records
 from tilemesh.protocol.mission import MissionPlan
 
 _WEIGHTS: Final = gaps.GapWeights()
-_CLAIM_FLIGHT_M: Final = 10.0
+_CLAIM_FLIGHT_M: Final = 8.0
 """A claim counts for this flight from its last broadcast, or from its scout's planned arrival."""
 _FOREIGN_VALUE: Final = 0.25
 _OTHER_LAYER_VALUE: Final = 0.15

@@ -16,7 +16,7 @@ from tilemesh.protocol.geometry import Vector
 MARK_OPERATIONS: Final = 15_000
 _OWN: Final = 16
 """Shifts the quadrants that this drone has swept itself."""
-_WINDOW_SIDE: Final = 6
+_WINDOW_SIDE: Final = 8
 """In sectors."""
 _MIN_KNOWN_SHARE: Final = 0.6
 """Of the voxels around the view height. With less, the quadrant may be behind a wall."""

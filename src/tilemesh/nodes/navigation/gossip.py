@@ -25,6 +25,8 @@ _AREA_PER_EXCHANGE_M: Final = 28.0
 """In m2 per metre of flight between two exchanges. Crowded scouts need them more often."""
 _ROOM_INTERVAL_S: Final = 6.0
 _IDLE_FACTOR: Final = 3.0
+_SWEEP_FACTOR: Final = 2.0
+"""A sweeping scout hears its neighbours' swaths, and needs the flags only afterward."""
 _BUSY_LOAD: Final = 0.4
 _APPROACH_S: Final = 15.0
 _PEER_SCALE_M: Final = 10.0
@@ -75,6 +77,7 @@ class Gossiper:
         focus = table.grid.find_sector(position)
         interval_s = float(self._intervals_s[table.grid.get_layer(focus)])
         interval_s = min(interval_s, _ROOM_INTERVAL_S) if has_rooms(table.flags) else interval_s
+        interval_s *= _SWEEP_FACTOR if navigator and navigator.is_sweeping else 1.0
         if not (is_flying or (is_relay and now < self._changed_s + _IDLE_FACTOR * interval_s)):
             interval_s *= _IDLE_FACTOR
         if now < self._sent_s + scale_interval(context, interval_s):

@@ -16,12 +16,12 @@ from tilemesh.nodes.navigation.messages import Passages
 from tilemesh.replication.wire import encode_message
 
 _HEADER_BYTES: Final = 8
-_MIN_INTERVAL_S: Final = 3.7
+_MIN_INTERVAL_S: Final = 1.7
 _REPEAT_INTERVAL_S: Final = 14.0
 _REPEAT_PROBABILITY: Final = 0.15
 """Per poll, so that one drone of a crowd repeats a passage first."""
 _MIN_REPEAT_COUNT: Final = 3
-_SLAB_COUNT: Final = 3
+_SLAB_COUNT: Final = 4
 """The slabs ahead of a drone whose passages it repeats."""
 _MAX_LOAD: Final = 0.3
 
@@ -41,12 +41,14 @@ class PassageExchange:
         self._table.merge_coded_passages(now, message.boxes, now - is_ahead * _REPEAT_INTERVAL_S)
 
     def poll(self, now: float) -> None:
-        """Call this about once a second while the drone changes floors."""
+        """Call this about once a second while the drone changes floors. A warning goes at once."""
         mesh, platform = self._context.mesh, self._context.platform
-        if now < self._sent_at + _MIN_INTERVAL_S:
+        passages = self._table.list_passages(now)
+        is_new = passages["heard_at"] == -math.inf
+        if now < self._sent_at + _MIN_INTERVAL_S and not (is_new & passages["is_blocked"]).any():
             return
-        passages, position = self._table.list_passages(now), platform.get_position()
-        slab_count, is_new = self._count_slabs_below(position[2]), passages["heard_at"] == -math.inf
+        position = platform.get_position()
+        slab_count = self._count_slabs_below(position[2])
         steps = passages["slab"].astype(np.int64) - slab_count
         steps = steps if slab_count >= self._entrance_slab_count else -1 - steps
         offsets_m = passages["start"] * self._grid.voxel_m + self._grid.origin_m - position
@@ -63,7 +65,7 @@ class PassageExchange:
         capacity = (mesh.max_broadcast_bytes - _HEADER_BYTES) // CODED_PASSAGE_BYTES
         indices = indices[np.argsort(passages["heard_at"][indices], kind="stable")[:capacity]]
         message = Passages(slab_count, encode_passages(now, passages[indices]))
-        if mesh.broadcast(now, encode_message(message)):
+        if mesh.broadcast(now, encode_message(message), self._context.plan.drone_ids):
             passages["heard_at"][indices] = self._sent_at = now
 
     def _count_slabs_below(self, z_m: float) -> int:

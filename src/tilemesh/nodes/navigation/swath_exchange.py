@@ -11,9 +11,9 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.messages import Swath
 from tilemesh.replication.wire import encode_message
 
-_INTERVAL_M: Final = 3.7
+_INTERVAL_M: Final = 1.8
 """Of flight at the swarm's speed."""
-_MIN_INTERVAL_S: Final = 2.0
+_MIN_INTERVAL_S: Final = 1.5
 _BUSY_LOAD: Final = 0.6
 
 
@@ -39,5 +39,6 @@ class SwathExchange:
             return
         sector = table.grid.find_sector(context.platform.get_position())
         claim, window = table.claimed_sectors[context.node_id], table.swaths.encode_window(sector)
-        if context.mesh.broadcast(now, encode_message(Swath(sector, int(claim), window))):
+        payload = encode_message(Swath(sector, int(claim), window))
+        if context.mesh.broadcast(now, payload, context.plan.scout_ids):
             self._sent_at = now
