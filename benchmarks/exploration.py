@@ -1,31 +1,32 @@
 """Flies the exploration policy with the real sensor and airframe, on an ideal mesh.
 
-SCENARIO may also name a generated building, which each seed draws anew: office, home, railing,
-rebar, cables or corridor.
+A SCENARIO is a file, a packaged name, or a generated building, which each seed draws anew: flats,
+office, windows, home, warehouse, ruin, tunnels, corridor, railing, rebar or cables.
 
     python -m benchmarks.exploration field --seeds 1 2 3 --set building.collapse=0
+    python -m benchmarks.exploration flats site.toml --stop-when-explored --pictures runs/pictures
 """
 
 import argparse
+import itertools
 import math
 import tempfile
+from pathlib import Path
 
 import numpy as np
+from matplotlib.figure import Figure
 
 from testbed.exploration.buildings import SITES
+from testbed.exploration.coverage import Coverage
 from testbed.exploration.swarm import Swarm
 from tilemesh.evaluation.parallel import map_in_workers
-from tilemesh.evaluation.scoring import thresholds
-from tilemesh.evaluation.scoring.ground_truth import GroundTruth
-from tilemesh.evaluation.scoring.lattice import create_cell_lattice
-from tilemesh.evaluation.scoring.point_set import THINNING_M, PointSet
-from tilemesh.evaluation.scoring.ray_tracing import RayTracer
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
 PACKET_AIR_BYTES, AIR_PER_BYTE = 130, 2.2
 """What one hop costs on the real mesh at 30% loss."""
+_WALL_HEIGHTS_M = 0.9, 1.9
 
 
 def create_world(name, seed, overrides):
@@ -36,46 +37,15 @@ def create_world(name, seed, overrides):
         return build_world(SITES[name](seed).load_scenario(directory, *overrides))
 
 
-def measure_seen_times(swarm, reference):
-    """Return when a scout's frame first held each reference point."""
-    world, points = swarm.world, PointSet(reference.voxels)
-    tracer = RayTracer(world.building.bounds, create_cell_lattice(world.grid), holes=())
-    scouts = swarm.launched_nodes[swarm.plan.replica_count + 1 :]
-    captures = [(capture, node.node_id) for node in scouts for capture in node.captures]
-    frames = (
-        (capture.t, capture.render_frame(world, node_id, noisy=False))
-        for capture, node_id in sorted(captures, key=lambda item: item[0].t)
-    )
-    points.add_points(tracer.trace_frames(frames).points)
-    return points.find_first_seen(reference.positions, THINNING_M)
-
-
-def find_explored_times(seen_s, zones):
-    """Return, by floor, when enough of its surface and detail was seen for a usable map."""
-
-    def find_time(mask, share):
-        return np.quantile(seen_s[mask], share, method="inverted_cdf") if mask.any() else 0
-
-    return [
-        max(
-            find_time(zones // 2 == floor, thresholds.MIN_SURFACE_SCORE),
-            find_time(zones == 2 * floor + 1, thresholds.MIN_DETAIL_SCORE),
-        )
-        for floor in np.unique(zones // 2)
-    ]
-
-
-def format_result(swarm, seen_s, zones, planned_s):
-    explored_s = find_explored_times(seen_s, zones)
-    recall = min(np.isfinite(seen_s[zones // 2 == floor]).mean() for floor in np.unique(zones // 2))
-    drones = swarm.list_drones()
+def format_result(swarm, coverage, planned_s):
+    explored_s, drones = coverage.measure_explored_times(), swarm.list_drones()
     flying_count = sum(node.get_flight_state().phase is FlightPhase.FLYING for node in drones)
     air_bytes = sum(PACKET_AIR_BYTES + AIR_PER_BYTE * size for size in swarm.message_sizes)
     air_bytes += swarm.broadcast_air_bytes.total()
     frame_count = sum(len(node.captures) for node in swarm.launched_nodes)
     return (
         f"explored {max(explored_s):.0f} s (floors' mean {np.mean(explored_s):.0f}, "
-        f"planned {planned_s or math.inf:.0f}), recall {recall:.3f}, "
+        f"planned {planned_s:.0f}), recall {coverage.measure_min_recall():.3f}, "
         f"{len(swarm.collision_times_s)} of {swarm.plan.drone_count} collided; at {swarm.t:.0f} s "
         f"{flying_count} fly and {sum(not node.get_uplink() for node in drones)} are cut off; "
         f"{len(swarm.message_sizes)} messages, {air_bytes / 1e6:.2f} MB of air, "
@@ -83,27 +53,67 @@ def format_result(swarm, seen_s, zones, planned_s):
     )
 
 
+def draw_floors(swarm, coverage, path):
+    """Draw each floor's walls in black, its unseen surface in red, and the trajectories."""
+    levels_m, points = swarm.plan.floor_levels_m, coverage.truth.reference.positions
+    is_unseen = np.isinf(coverage.measure_seen_times())
+    column_count = min(len(levels_m), 3)
+    row_count = math.ceil(len(levels_m) / column_count)
+    figure = Figure(figsize=(6 * column_count, 6 * row_count), layout="constrained")
+    for floor, level_m in enumerate(levels_m):
+        axes = figure.add_subplot(row_count, column_count, floor + 1, aspect="equal")
+        axes.set_title(f"Floor {floor}")
+        is_on_floor = np.digitize(points[:, 2], levels_m[1:]) == floor
+        is_wall = np.digitize(points[:, 2] - level_m, _WALL_HEIGHTS_M) == 1
+        axes.scatter(*points[is_wall, :2].T, s=3, c="black")
+        axes.scatter(*points[is_on_floor & is_unseen, :2].T, s=4, c="red", alpha=0.4)
+        for node in swarm.launched_nodes:
+            track = np.reshape([capture.position for capture in node.captures], (-1, 3))
+            track[np.digitize(track[:, 2], levels_m[1:]) != floor] = np.nan
+            axes.plot(*track[:, :2].T, linewidth=0.8)
+    path.parent.mkdir(parents=True, exist_ok=True)
+    figure.savefig(path, dpi=80)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario")
+    parser.add_argument("scenarios", nargs="+", metavar="SCENARIO")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--set", action="append", default=[], dest="overrides")
     parser.add_argument("--until-s", type=float, help="default: the scenario's duration_s")
+    parser.add_argument("--stop-when-explored", action="store_true", help="default: at rest")
+    parser.add_argument("--pictures", type=Path, metavar="DIR", help="draw each run's floors")
     arguments = parser.parse_args()
 
-    def run_seed(seed):
-        world = create_world(arguments.scenario, seed, arguments.overrides)
-        truth, swarm = GroundTruth(world), Swarm(world)
-        swarm.run_until(
-            lambda: swarm.is_at_rest() and all(node.get_uplink() for node in swarm.list_drones()),
-            arguments.until_s or world.scenario.duration_s,
-        )
-        seen_s = measure_seen_times(swarm, truth.reference)
-        return format_result(swarm, seen_s, truth.reference_zones, truth.compute_flight_bound())
+    def run_job(job):
+        name, seed = job
+        swarm = Swarm(create_world(name, seed, arguments.overrides))
+        coverage, timeout_s = Coverage(swarm), arguments.until_s or swarm.world.scenario.duration_s
+        if arguments.stop_when_explored:
+            coverage.fly_until_explored(timeout_s)
+        else:
+            swarm.run_until(
+                lambda: swarm.is_at_rest() and all(n.get_uplink() for n in swarm.list_drones()),
+                timeout_s,
+            )
+        if arguments.pictures:
+            draw_floors(swarm, coverage, arguments.pictures / f"{Path(name).stem}-{seed}.png")
+        planned_s = coverage.truth.compute_flight_bound() or math.inf
+        counts = len(swarm.collision_times_s), swarm.plan.drone_count
+        figures = max(coverage.measure_explored_times()), planned_s, *counts
+        return format_result(swarm, coverage, planned_s), figures
 
-    results = map_in_workers(run_seed, arguments.seeds)
-    for seed, result in zip(arguments.seeds, results, strict=True):
-        print(f"seed {seed}: {result}", flush=True)
+    jobs, rows = list(itertools.product(arguments.scenarios, arguments.seeds)), {}
+    for (name, seed), (line, figures) in zip(jobs, map_in_workers(run_job, jobs), strict=True):
+        print(f"{name}, seed {seed}: {line}", flush=True)
+        rows.setdefault(name, []).append(figures)
+    for name, figures in rows.items():
+        explored_s, planned_s, collision_counts, drone_counts = np.transpose(figures)
+        print(
+            f"{name}: median {np.median(explored_s):.0f} s, worst {explored_s.max():.0f} s, "
+            f"planned {np.median(planned_s):.0f} s; "
+            f"{collision_counts.sum():.0f} of {drone_counts.sum():.0f} collided"
+        )
 
 
 if __name__ == "__main__":

@@ -12,8 +12,8 @@ from collections import defaultdict
 
 import numpy as np
 
-from benchmarks.exploration import find_explored_times
 from benchmarks.roofline import measure_one_pass_s
+from testbed.exploration.coverage import find_explored_times
 from tilemesh.evaluation.flown_world import rebuild_world
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.reports.latencies import list_stage_times

@@ -82,7 +82,7 @@ def test_random_messages_raise_nothing_and_add_no_edge_into_the_padding():
         assert cell_map.answer_digest(5.0, 1, digest) == CellUpdate()
     costs, source = np.empty(len(cell_map.flags), np.uint16), cell_map.find_cell((20, 20, 4))
     get_cells(cell_map)[1:-2, 1:-2, 1:-2] |= 7 * EDGE
-    fill_costs(cell_map.flags, cell_map.shape, np.empty(0, np.int64), source, UNREACHED, costs)
+    fill_costs(cell_map.flags, cell_map.shape, np.empty(0, np.int64), source, -1, costs)
     is_reached = (costs < UNREACHED).reshape(cell_map.shape[::-1])
     assert is_reached.sum() == is_reached[1:-1, 1:-1, 1:-1].sum() > 1000
 

@@ -23,6 +23,8 @@ _DETACHED_DELAY_S: Final = 20.0
 """The further delay for a working scout that hears nobody, and so can connect nobody else."""
 _CORNER_DELAY_S: Final = (0.0, 2.0)
 """Replaces these delays for a scout that `is_spare`. A corner ends a link where it is needed."""
+_CORNER_SEARCH_S: Final = 10.0
+"""Prolongs its search, since the way around a corner is longer than the distance."""
 _RETRY_FACTOR: Final = 3.0
 _ANCHOR_MARGIN_M: Final = 1.0
 """Exceeds the error of a beacon's position, so that no two drones wait for each other."""
@@ -38,6 +40,8 @@ _RECURRENCE_S: Final = 90.0
 """A gap that returns within this time is not closed by others."""
 _DENSE_NEIGHBOUR_COUNT: Final = 4
 _SUBSTITUTE_RANGE_SHARE: Final = 0.25
+_TWIN_DISTANCE_M: Final = 0.8
+_TWIN_HEIGHT_M: Final = 2.0
 
 
 class Neighbour(Protocol):
@@ -75,6 +79,17 @@ class Links(NamedTuple):
         """Whether a neighbour's route to the tablet may pass through this node."""
         uplink_cost = self.uplink.tablet_cost if self.uplink else math.inf
         return any(neighbour.tablet_cost > uplink_cost + 1.5 for neighbour in self.neighbours)
+
+    def has_twin(self, node_id: int, position: Vector) -> bool:
+        """Return whether a connected relay with a lower id has landed next to `position`."""
+        return any(
+            item.node_id < node_id
+            and item.is_landed
+            and item.tablet_cost < math.inf
+            and math.dist(item.position[:2], position[:2]) < _TWIN_DISTANCE_M
+            and abs(item.position[2] - position[2]) < _TWIN_HEIGHT_M
+            for item in self.neighbours
+        )
 
     def find_nearest_uplink(self) -> Neighbour | None:
         connected = (item for item in self.neighbours if item.tablet_cost < math.inf)
@@ -179,6 +194,7 @@ class ContactSearch:
             # A scout that hears nobody may have a dead radio, so its first search is short.
             return_s = math.dist(position, self.contact_position) / self._plan.navigation.speed_m_s
             self._timeout_s = now + return_s + (now - self._contact_s) / 3
+            self._timeout_s += _CORNER_SEARCH_S * self.is_spare
         return False
 
     def _remove_tablet(self, links: Links, flight_s: float) -> Links:

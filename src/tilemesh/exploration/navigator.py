@@ -349,6 +349,8 @@ class Navigator:
             nearby_ids = links.list_nearby_relay_ids(self._plan)
             is_needed &= all(node_id > self._node_id for node_id in nearby_ids)
             is_needed |= links.uplink is None or not links.has_majority
+        if self._table.cells and self._station:  # Several scouts have chosen the same corner.
+            is_needed &= not links.has_twin(self._node_id, self._station)
         if is_needed:
             self._needed_s = now
         elif now > self._needed_s + _UNUSED_RELAY_TIMEOUT_S:

@@ -8,11 +8,11 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration import targets
-from tilemesh.exploration.arrays import Flags, Mask
+from tilemesh.exploration.arrays import Flags
 from tilemesh.exploration.blocks import OUTDOORS, get_slot
 from tilemesh.exploration.cost_field import BARRIER_COST, CostField, count_zones
 from tilemesh.exploration.frontiers.cell_map import COST_BYTES
-from tilemesh.exploration.frontiers.recording import record_cells
+from tilemesh.exploration.frontiers.router import CellRouter
 from tilemesh.exploration.outdoors import Outdoors
 from tilemesh.exploration.passages.guide import PassageGuide
 from tilemesh.exploration.path import Path
@@ -98,8 +98,8 @@ class Pilot:
         self._is_in_transit = False
         self.has_seen_more = False
         """Whether the frames before the latest plan have finished an octant."""
-        self.linked_nodes: Mask | None = None
-        """The nodes of the latest tree that stand for their cells, if there is a cell map."""
+        self.router: CellRouter | None = None
+        """Exists if there is a cell map."""
 
     @property
     def sector(self) -> int:
@@ -201,6 +201,8 @@ class Pilot:
     def select_transit_target(self, now: float, tree: Records, goal: int) -> int:
         """Return the node that leads toward the zone `goal`."""
         voxels, self._is_in_transit = self.voxels, True
+        if (node := self._select_cell_target(now, tree, goal)) >= 0:
+            return node
         if (node := self._select_passage_target(now, tree, goal)) >= 0:
             return node
         field, sector = self._field, self.sector
@@ -225,10 +227,18 @@ class Pilot:
             _OPENING_SEARCH_WEIGHTS if self.is_changing_floor else _TRANSIT_WEIGHTS,
         )
 
+    def _select_cell_target(self, now: float, tree: Records, goal: int) -> int:
+        """Return a node on a way that a scout has seen, or -1."""
+        if self.router is None or goal >= self.grid.sector_count:
+            return -1
+        if (node := self.router.select_sector_node(now, tree, self.grid, goal)) >= 0:
+            self.discard_cost_field()
+        return node
+
     def _select_passage_target(self, now: float, tree: Records, goal: int) -> int:
         """Return a node on the way through passages, or -1. Their routes know no walls."""
         grid = self.grid
-        if max(goal, self.zone) >= grid.sector_count or has_rooms(self._table.flags):
+        if max(goal, self.zone) >= grid.sector_count or self.router or has_rooms(self._table.flags):
             return -1
         center = grid.get_center(goal)
         if not self.passages.list_slabs(center[2]):
@@ -267,11 +277,12 @@ class Pilot:
         return node, utility * 4 * math.pi * self._view_sine / _RAY_COUNT * self.grid.voxel_m**2
 
     def _record_cells(self, tree: Records) -> None:
-        table, self.linked_nodes = self._table, None
+        table = self._table
         if self.is_mapping and table.cells is None and table.may_have_cells and table.needs_cells:
             table.start_cells()
-        if self.is_mapping and table.cells and self._turned_rad > 0.99 * math.tau:
-            self.linked_nodes = record_cells(table.cells, self.voxels, tree, self._charge)
+        if table.cells and self._turned_rad > 0.99 * math.tau:
+            self.router = self.router or CellRouter(table.cells, table.cells.entrance, self._charge)
+            self.router.record_tree(self.voxels, tree, is_mapping=self.is_mapping)
 
     def _plan_path(self, now: float, select_target: SelectTarget) -> Vector | None:
         voxels, grid, flags = self.voxels, self.grid, self._table.flags

@@ -96,7 +96,10 @@ class CellMap:
         self.claimed_at = np.full(len(self.claimed_cells), -np.inf)
         self.claim_flights_s = np.zeros(len(self.claimed_cells), np.float32)
         """By scout: its goal, when it was last on the way there, and the flight from then on."""
-        self._request_count = 0
+        self.blocked_cells = np.empty(0, np.int64)
+        """Not shared: their edges have led this drone nowhere, as after a collapse."""
+        self.has_own_records = False
+        self.entrance, self._request_count = self.find_cell(plan.entrance), 0
 
     @property
     def nbytes(self) -> int:

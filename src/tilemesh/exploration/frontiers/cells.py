@@ -23,7 +23,10 @@ SEEN: Final = 1 << 5
 VISITED: Final = 1 << 6
 """A scout has looked all around from the cell, so another visit would show nothing."""
 OPENING: Final = 1 << 7
-"""A line of sight leads from the cell to a frontier that no edge leads to, as behind a door."""
+"""A line of sight leads from the cell to a frontier that no edge leads to, as behind a door.
+
+On a cell without edges, it marks a frontier that only a probe has found.
+"""
 CELL_VOXELS: Final = 4
 
 
@@ -55,6 +58,12 @@ def get_strides(shape: Index) -> Index:
 @compile_inline_kernel
 def is_frontier(value: int) -> bool:
     return value & (TOUCHED | SEEN) == TOUCHED
+
+
+@compile_inline_kernel
+def is_wide_frontier(value: int) -> bool:
+    """The others are mostly pockets at surfaces."""
+    return value & (TOUCHED | SEEN | SURFACE | OPENING) == TOUCHED
 
 
 @compile_inline_kernel

@@ -5,7 +5,7 @@ from typing import Final
 import numpy as np
 
 from tilemesh.exploration.arrays import Index, Words
-from tilemesh.exploration.frontiers.cells import EDGE, SEEN, SURFACE, TOUCHED
+from tilemesh.exploration.frontiers.cells import EDGE, SEEN, SURFACE, TOUCHED, get_strides
 from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compile_kernel
 from tilemesh.model.kernel import Bytes
 
@@ -71,30 +71,59 @@ def _has_surface(flags: Bytes, cell: int, stride: int, reach: int) -> bool:
 
 
 @compile_inner_kernel
+def is_above_roof(flags: Bytes, shape: Index, cell: int, roof_level: int) -> bool:
+    """Return whether `cell` is probably sky that is seen through a hole, although walls hide it."""
+    area = shape[0] * shape[1]
+    return cell // area >= roof_level and not _has_surface(flags, cell, area, _ROOM_REACH)
+
+
+@compile_inner_kernel
+def _is_near_wall(flags: Bytes, shape: Index, cell: int) -> bool:
+    """A wall fills three cells above each other, unlike the ground."""
+    area, x, y = shape[0] * shape[1], cell % shape[0], cell // shape[0] % shape[1]
+    for j in range(max(y - _NEAR_REACH, 0), min(y + _NEAR_REACH + 1, shape[1])):
+        for i in range(max(x - _NEAR_REACH, 0), min(x + _NEAR_REACH + 1, shape[0])):
+            other = cell + i - x + shape[0] * (j - y)
+            if flags[other] & flags[other - area] & flags[other + area] & SURFACE:
+                return True
+    return False
+
+
+@compile_inline_kernel
+def _is_beside_sky(shape: Index, sky_levels: Words, cell: int) -> bool:
+    is_beside = False
+    for stride in (-1, 1, -shape[0], shape[0], len(sky_levels)):
+        is_beside |= is_under_sky(sky_levels, cell + stride)
+    return is_beside
+
+
+@compile_inner_kernel
+def _is_outdoors(flags: Bytes, shape: Index, sky_levels: Words, cell: int) -> bool:
+    """A cell that holds an outer wall or the ground is on the side that its edges lead to."""
+    if is_under_sky(sky_levels, cell):
+        return True
+    for direction in range(6):
+        other = cell + get_strides(shape)[direction >> 1] * (2 * (direction & 1) - 1)
+        has_edge = flags[min(cell, other)] & EDGE << (direction >> 1)
+        if has_edge and not _is_beside_sky(shape, sky_levels, other):
+            return False
+    return _is_beside_sky(shape, sky_levels, cell)
+
+
+@compile_inner_kernel
 def classify_cell(flags: Bytes, shape: Index, sky_levels: Words, cell: int, entrance: int) -> int:
-    """A cell that holds an outer wall is on the side that its edges lead to."""
+    """Return `COVERED` or one of the classes after it."""
     area, has_surface = len(sky_levels), flags[cell] & SURFACE != 0
     height = cell // area - entrance // area
-    is_at_sky = is_at_room = is_at_wall = False
     wall_count = 0
-    for direction in range(4):
-        axis = direction >> 1
-        stride = (shape[0] if axis else 1) * (2 * (direction & 1) - 1)
-        has_edge = flags[min(cell, cell + stride)] & EDGE << axis != 0
-        if is_under_sky(sky_levels, cell + stride):
-            is_at_sky |= has_edge or has_surface
-        else:
-            is_at_room |= has_edge and has_surface and not flags[cell + stride] & SURFACE
+    for stride in (-1, 1, -shape[0], shape[0]):
         wall_count += _has_surface(flags, cell, stride, _ROOM_REACH)
-        is_at_wall |= _has_surface(flags, cell, stride, _NEAR_REACH) and (
-            cell + 2 * area < len(flags) and _has_surface(flags, cell + area, stride, _NEAR_REACH)
-        )
     holds_floor = has_surface and not flags[cell - area] & TOUCHED
     if height < -1 and not (holds_floor or _has_surface(flags, cell, -area, _ROOM_REACH)):
         return COVERED if wall_count == 4 and not has_surface else HIGH_AIR
-    is_outdoors = is_under_sky(sky_levels, cell) or (is_at_sky and not is_at_room)
-    if not is_outdoors or (wall_count == 4 and not has_surface):
+    if not _is_outdoors(flags, shape, sky_levels, cell) or (wall_count == 4 and not has_surface):
         return COVERED
+    is_at_wall = _is_near_wall(flags, shape, cell)
     if abs(height) < 2:
         return LOW_WALL if is_at_wall else LOW_AIR
     is_at_roof = height > 0 and _has_surface(flags, cell, -area, min(_NEAR_REACH, height - 1))

@@ -17,7 +17,6 @@ from tilemesh.exploration.blocks import (
     shift_down,
     shift_up,
 )
-from tilemesh.exploration.frontiers.cell_map import CellMap
 from tilemesh.exploration.frontiers.cells import (
     EDGE,
     OPENING,
@@ -28,14 +27,13 @@ from tilemesh.exploration.frontiers.cells import (
     get_cell_center,
     get_node_cell,
     has_edges,
-    is_frontier,
+    is_wide_frontier,
 )
-from tilemesh.exploration.voxel_map import VoxelMap
 from tilemesh.kernels import compile_inner_kernel, compile_kernel
-from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Record, Records
+from tilemesh.model.kernel import Bytes, Integers, Record, Records
 from tilemesh.protocol.geometry import Vector
 
-_NODE_OPERATIONS: Final = 300
+NODE_OPERATIONS: Final = 300
 _CENTRAL_VERTICES: Final = 0x0660_0660_0000
 """Those whose coordinates in their block are all 1 or 2."""
 _MIN_SURFACE_VOXELS: Final = 3
@@ -44,22 +42,16 @@ _MAX_SEEN_FRONTIER_VOXELS: Final = 2
 _MIN_SEEN_VOXELS: Final = 40
 _SURFACE_VOXEL_WEIGHT: Final = 5
 """An occupied voxel counts as this many, since it hides those behind it."""
+_MIN_GAP_VOXELS: Final = 4
 _REACH: Final = (9, 9, 6)
-"""In cells."""
+_NEAR_REACH: Final = 3
+"""These two are in cells."""
 _BLOCK_OPERATIONS: Final = 30
 _UNSEEN_BLOCK_OPERATIONS: Final = 400
 
 
-def record_cells(cells: CellMap, voxels: VoxelMap, tree: Records, charge: ChargeOperations) -> Mask:
-    """Add what a drone has seen to `cells`, and return the nodes that stand for their cells."""
-    is_linked = _record_edges(cells.flags, cells.shape, tree)
-    operation_count = _record_blocks(cells.flags, cells.shape, voxels.window, voxels.point)
-    charge(operation_count + _NODE_OPERATIONS * len(tree))
-    return is_linked
-
-
 @compile_kernel
-def _record_blocks(flags: Bytes, shape: Index, window: Integers, point: Vector) -> int:
+def record_blocks(flags: Bytes, shape: Index, window: Integers, point: Vector) -> int:
     """Set what the voxels around `point` show, and return the operation count."""
     i, j, k = int(point[0]) >> 2, int(point[1]) >> 2, int(point[2]) >> 2
     (reach_x, reach_y, reach_z), operation_count = _REACH, 0
@@ -79,8 +71,32 @@ def _record_blocks(flags: Bytes, shape: Index, window: Integers, point: Vector) 
                     flags[cell] |= TOUCHED
                     _mark_opening(flags, shape, cell, point)
                 if frontier_count <= _MAX_SEEN_FRONTIER_VOXELS and known_count >= _MIN_SEEN_VOXELS:
-                    flags[cell] |= TOUCHED | SEEN
+                    is_far = (x - i) ** 2 + (y - j) ** 2 > _NEAR_REACH**2
+                    may_hide_door = is_far and _count_gap_voxels(window, x, y, z) >= _MIN_GAP_VOXELS
+                    flags[cell] |= TOUCHED | SEEN * (not may_hide_door)
     return operation_count
+
+
+@compile_inner_kernel
+def _count_gap_voxels(window: Integers, x: int, y: int, z: int) -> int:
+    """Count the unknown voxels of a block that are beside a free one and beside no occupied one.
+
+    A wall that is seen at a grazing angle has them, and too few frontier voxels to show its door.
+    """
+    slot = get_slot(x, y, z)
+    free, occupied = window[slot, FREE], window[slot, OCCUPIED]
+    beside_free, beside_occupied = (
+        0,
+        occupied | shift_up(occupied, 0, 2) | shift_down(occupied, 0, 2),
+    )
+    for axis in range(2):
+        lower = window[get_slot(x - (axis == 0), y - (axis == 1), z)]
+        upper = window[get_slot(x + (axis == 0), y + (axis == 1), z)]
+        beside_free |= shift_up(free, lower[FREE], axis) | shift_down(free, upper[FREE], axis)
+        beside_occupied |= shift_up(beside_occupied, lower[OCCUPIED], axis) | shift_down(
+            beside_occupied, upper[OCCUPIED], axis
+        )
+    return count_bits(beside_free & ~free & ~beside_occupied)
 
 
 @compile_inner_kernel
@@ -101,8 +117,8 @@ def _mark_opening(flags: Bytes, shape: Index, frontier: int, point: Vector) -> N
 
 
 @compile_kernel
-def _record_edges(flags: Bytes, shape: Index, tree: Records) -> Mask:
-    """Set the edges between the nodes of `tree` that stand for their cells, and return these nodes.
+def link_nodes(flags: Bytes, shape: Index, tree: Records, adds_edges: bool) -> Mask:
+    """Return the nodes of `tree` that stand for their cells, and maybe set their edges.
 
     A cell that a wall divides must not join two rooms. So a node stands for its cell only if it
     holds a central vertex, or is in a narrow passage that leads to such a node or to a frontier.
@@ -113,10 +129,10 @@ def _record_edges(flags: Bytes, shape: Index, tree: Records) -> Mask:
         has_linked_ancestor[index] = has_linked_ancestor[node.parent] | is_linked[node.parent]
         if node.vertices & _CENTRAL_VERTICES:
             count = _list_neighbours(tree, central_nodes, node, neighbours)
-            for other in neighbours[:count]:
+            for other in neighbours[: count * adds_edges]:
                 _add_edge(flags, shape, node, tree[other])
             if has_linked_ancestor[index] and not count:
-                _link_branch(flags, shape, tree, is_linked, index)
+                _link_branch(flags, shape, tree, is_linked, index, adds_edges)
             central_nodes[get_slot(node.x >> 2, node.y >> 2, node.z >> 2)] = index
             is_linked[index] = True
     for index, node in enumerate(tree):
@@ -126,7 +142,7 @@ def _record_edges(flags: Bytes, shape: Index, tree: Records) -> Mask:
             and not _list_neighbours(tree, central_nodes, node, neighbours)
             and _is_near_frontier(flags, shape, get_node_cell(shape, node))
         ):
-            _link_branch(flags, shape, tree, is_linked, index)
+            _link_branch(flags, shape, tree, is_linked, index, adds_edges)
     return is_linked
 
 
@@ -154,11 +170,14 @@ def _add_edge(flags: Bytes, shape: Index, first: Record, second: Record) -> None
 
 
 @compile_inner_kernel
-def _link_branch(flags: Bytes, shape: Index, tree: Records, is_linked: Mask, index: int) -> None:
-    """Add the edges from node `index` to its nearest linked ancestor."""
+def _link_branch(
+    flags: Bytes, shape: Index, tree: Records, is_linked: Mask, index: int, adds_edges: bool
+) -> None:
+    """Link the nodes from `index` to its nearest linked ancestor."""
     while not is_linked[index]:
         is_linked[index], parent = True, tree[index].parent
-        _add_edge(flags, shape, tree[index], tree[parent])
+        if adds_edges:
+            _add_edge(flags, shape, tree[index], tree[parent])
         index = parent
 
 
@@ -166,6 +185,6 @@ def _link_branch(flags: Bytes, shape: Index, tree: Records, is_linked: Mask, ind
 def _is_near_frontier(flags: Bytes, shape: Index, cell: int) -> bool:
     for index in range(27):
         x, y, z = index % 3 - 1, index // 3 % 3 - 1, index // 9 - 1
-        if is_frontier(flags[cell + x + shape[0] * (y + shape[1] * z)]):
+        if is_wide_frontier(flags[cell + x + shape[0] * (y + shape[1] * z)]):
             return True
     return False

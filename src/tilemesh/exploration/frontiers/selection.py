@@ -13,15 +13,18 @@ from tilemesh.exploration.frontiers.cells import (
     OPENING,
     SEEN,
     SURFACE,
-    TOUCHED,
     VISITED,
     get_cell_center,
     is_frontier,
+    is_wide_frontier,
 )
 from tilemesh.exploration.frontiers.cover import (
     COVERED,
+    HIGH_SURFACE,
+    LOW_WALL,
     classify_cell,
     find_sky_levels,
+    is_above_roof,
     is_under_sky,
 )
 from tilemesh.exploration.frontiers.routes import UNREACHED
@@ -41,45 +44,59 @@ _VIEW_OFFSETS: Final = np.array(
 """From a frontier to its possible viewpoints, each after its squared length."""
 _CLEAR_CHANCE: Final = 0.96
 _OPENING_CHANCE: Final = 0.9
-_HIDDEN_CHANCE: Final = 0.05
-"""That a viewpoint shows a frontier: with a clear line of sight, at an opening, and elsewhere."""
+_BESIDE_CHANCE: Final = 0.4
+_HIDDEN_CHANCE: Final = 0.07
+"""That a viewpoint shows a frontier: in clear sight, at an opening, beside it, and elsewhere."""
 _RAY_LENGTH: Final = 6
 _TYPICAL_RAY_SUM: Final = 170.0
 _TYPICAL_AREA: Final = 15.0
+_MIN_HIGH_AREA: Final = 4.0
+"""These two count the wide frontiers around one."""
 _SURFACE_DEPTH_SHARE: Final = 0.4
 """The unseen cells behind a frontier at a surface may be behind that surface."""
 _SURROUNDINGS_REACH: Final = 6
 _SURROUNDINGS_STEP: Final = 3
 _HEIGHT_FACTOR: Final = 2.5
+_UNCLAIMED_SHARE: Final = 0.7
+_DISTRACTION_SHARE: Final = 0.1
 _CELL_OPERATIONS: Final = 8
 _FRONTIER_OPERATIONS: Final = 4000
+_COVER_OPERATIONS: Final = 500
 _CLAIM_OPERATIONS: Final = 30
 
 
 class Weights(NamedTuple):
     """The terms of a frontier's score. Lengths are in voxels."""
 
-    cover: tuple[float, float, float, float, float] = (1.0, 0.3, 0.25, 0.03, 0.0)
+    cover: tuple[float, float, float, float, float] = (1.0, 0.55, 0.25, 0.05, 0.0)
     """By the result of `classify_cell`."""
-    depth_exponent: float = 0.3
+    outdoor_share: float = 1.0
+    """Scales all of them but the first."""
+    door_reach: float = math.inf
+    """If finite, only `LOW_WALL` and the covered frontiers up to this cost have their value."""
+    outdoor_exponent: float = 0.4
+    """Outdoors, the amount of unseen space says little about the surface in it."""
+    depth_exponent: float = 0.4
     area_exponent: float = 0.25
-    surroundings_exponent: float = 0.5
+    surroundings_exponent: float = 0.4
+    gap: float = 0.25
+    """For a frontier that is nowhere wide."""
     retry_chance: float = 0.93
     """For each visited cell near the frontier."""
     fixed_cost: float = 15.0
-    cost_exponent: float = 1.3
+    cost_exponent: float = 1.5
     persistence: float = 2.0
     """The extra value of the previous goal."""
     persistence_radius: float = 16.0
     claim_strength: float = 0.75
-    claim_radius: float = 45.0
+    claim_radius: float = 60.0
     claim_flight_share: float = 0.5
     """Of the distance from a claim, which its scout must fly to see the frontier."""
     home: float = 1.2
     """The cost per distance from the scout's first goal."""
-    noise: float = 0.3
-    min_value: float = 0.01
-    """A scout leaves a lesser frontier, as one that others have claimed, and lands."""
+    noise: float = 0.5
+    min_value: float = 0.025
+    """For a lesser frontier that is outdoors or claimed, a scout rather lands."""
 
 
 class Scout(NamedTuple):
@@ -92,6 +109,8 @@ class Scout(NamedTuple):
     previous_goal: int
     home: int
     """These three are cells, and the last two may be -1."""
+    roof_level: int
+    """The first level of cells that is probably above the building."""
     claimed_cells: Integers
     claim_costs: Doubles
     """The flight that remains for the other scouts, to each of `claimed_cells`."""
@@ -103,6 +122,7 @@ class Selection(NamedTuple):
     """A cell, or -1."""
     cover: int
     max_value: float
+    max_covered_value: float
     """Of all frontiers, claimed or not."""
     operation_count: int
 
@@ -113,29 +133,51 @@ def select_frontier(
 ) -> Selection:
     """Return the viewpoint with the most value per flight. `costs` are from the scout."""
     sky_levels = find_sky_levels(flags, shape, scout.entrance)
-    goal, goal_cover, best_score, max_value = -1, COVERED, 0.0, 0.0
+    goal, goal_cover, best_score = -1, COVERED, 0.0
+    max_value = max_covered_value = 0.0
     operation_count = _CELL_OPERATIONS * len(flags)
+    min_value = weights.min_value if weights.outdoor_share == 1 else 0.0
     for cell in range(len(flags)):
         if not is_frontier(flags[cell]):
             continue
+        frontier_cover = COVERED
+        if is_under_sky(sky_levels, cell):
+            operation_count += _COVER_OPERATIONS
+            frontier_cover = classify_cell(flags, shape, sky_levels, cell, scout.entrance)
+        if not weights.cover[frontier_cover]:
+            continue
         operation_count += _FRONTIER_OPERATIONS
-        viewpoint, value = _find_viewpoint(flags, shape, costs, sky_levels, cell, scout, weights)
+        viewpoint, chance, visited_count = _find_viewpoint(
+            flags, shape, costs, sky_levels, cell, scout
+        )
         if viewpoint < 0:
             continue
         cover = classify_cell(flags, shape, sky_levels, viewpoint, scout.entrance)
-        if cover == COVERED and is_under_sky(sky_levels, cell):
-            cover = classify_cell(flags, shape, sky_levels, cell, scout.entrance)
+        cover = frontier_cover if cover == COVERED else cover
+        if cover == COVERED and is_above_roof(flags, shape, cell, scout.roof_level):
+            cover = HIGH_SURFACE
         if not weights.cover[cover]:
             continue
-        value *= weights.cover[cover] * _measure_value(flags, shape, cell, weights)
+        value = chance * weights.retry_chance**visited_count
+        value *= weights.cover[cover] * _measure_value(flags, shape, cell, cover, weights)
         max_value = max(max_value, value)
+        if cover == COVERED:
+            max_covered_value = max(max_covered_value, value)
+        else:
+            value *= weights.outdoor_share
+        if cover != LOW_WALL and weights.door_reach < (
+            costs[viewpoint] if cover == COVERED else UNREACHED
+        ):
+            value *= _DISTRACTION_SHARE
         factor = _weigh_flight(shape, costs, viewpoint, scout, weights)
         if value * factor > best_score:
             operation_count += _CLAIM_OPERATIONS * len(scout.claimed_cells)
-            value *= _weigh_claims(shape, costs, viewpoint, scout, weights)
-            if value * factor > best_score and value >= weights.min_value:
+            share = _weigh_claims(shape, costs, viewpoint, scout, weights)
+            value, is_last_resort = value * share, cover == COVERED and share > _UNCLAIMED_SHARE
+            is_last_resort &= chance > _HIDDEN_CHANCE and not visited_count
+            if value * factor > best_score and (value >= min_value or is_last_resort):
                 goal, goal_cover, best_score = viewpoint, cover, value * factor
-    return Selection(goal, goal_cover, max_value, operation_count)
+    return Selection(goal, goal_cover, max_value, max_covered_value, operation_count)
 
 
 @compile_inner_kernel
@@ -146,10 +188,9 @@ def _find_viewpoint(
     sky_levels: Words,
     frontier: int,
     scout: Scout,
-    weights: Weights,
-) -> tuple[int, float]:
-    """Return the unvisited cell that most likely shows `frontier` or -1, and how likely."""
-    best, best_chance, retry_chance = -1, 0.0, 1.0
+) -> tuple[int, float, int]:
+    """Return the best viewpoint or -1, the chance that it shows `frontier`, and how many failed."""
+    best, best_chance, visited_count = -1, 0.0, 0
     center, is_outdoors = get_cell_center(shape, frontier), is_under_sky(sky_levels, frontier)
     is_in_window = True
     for axis in range(3):
@@ -163,7 +204,7 @@ def _find_viewpoint(
         if costs[cell] == UNREACHED:
             continue
         if flags[cell] & VISITED:
-            retry_chance *= weights.retry_chance
+            visited_count += 1
             continue
         is_adjacent = squared == 0 or (squared == 1 and not flags[cell] & SURFACE)
         if not is_adjacent and (
@@ -171,12 +212,13 @@ def _find_viewpoint(
         ):
             continue
         chance = _OPENING_CHANCE if flags[cell] & OPENING else _HIDDEN_CHANCE
-        chance = 1.0 if is_adjacent else chance
+        chance = 1.0 if is_adjacent else max(chance, _BESIDE_CHANCE * (squared == 1))
         if squared and is_in_window:
-            chance = _check_sight(scout.window, center, (x, y, z), chance)
+            first_step = 1 + (flags[frontier] & SURFACE != 0) * CELL_VOXELS // 2
+            chance = _check_sight(scout.window, center, (x, y, z), first_step, chance)
         if chance > best_chance or (chance == 1 and costs[cell] < costs[best]):
             best, best_chance = cell, chance
-    return best, best_chance * retry_chance
+    return best, best_chance, visited_count
 
 
 @compile_inline_kernel
@@ -196,11 +238,13 @@ def _move_cell(shape: Index, center: Index, x: int, y: int, z: int) -> int:
 
 
 @compile_inner_kernel
-def _check_sight(window: Integers, center: Index, offset: Index, chance: float) -> float:
+def _check_sight(
+    window: Integers, center: Index, offset: Index, first_step: int, chance: float
+) -> float:
     """Correct `chance` by the drone's own voxels between `center` and `offset` cells from it."""
     step_count = int(CELL_VOXELS * math.sqrt(offset[0] ** 2 + offset[1] ** 2 + offset[2] ** 2))
     is_free = step_count > CELL_VOXELS
-    for step in range(1, step_count):
+    for step in range(first_step, step_count):
         length = CELL_VOXELS * step / step_count
         x = math.floor(center[0] + length * offset[0])
         y = math.floor(center[1] + length * offset[1])
@@ -212,22 +256,28 @@ def _check_sight(window: Integers, center: Index, offset: Index, chance: float) 
 
 
 @compile_inner_kernel
-def _measure_value(flags: Bytes, shape: Index, frontier: int, weights: Weights) -> float:
+def _measure_value(
+    flags: Bytes, shape: Index, frontier: int, cover: int, weights: Weights
+) -> float:
     """Return about 1 for the frontier of a room, and much less for that of a pocket."""
     center, area = get_cell_center(shape, frontier), 0.5
     for index in range(len(_VIEW_OFFSETS)):
         _, x, y, z = _get_view_offset(index)
-        area += flags[_move_cell(shape, center, x, y, z)] & (TOUCHED | SEEN | SURFACE) == TOUCHED
+        area += is_wide_frontier(flags[_move_cell(shape, center, x, y, z)])
+    if cover >= HIGH_SURFACE and area < _MIN_HIGH_AREA:
+        return 0.0
     surroundings = max(
         _measure_unseen_share(flags, shape, center, 0),
         _measure_unseen_share(flags, shape, center, -2) / 2,
         _measure_unseen_share(flags, shape, center, 2) / 2,
     )
-    return float(
+    value = (
         _measure_depth(flags, shape, frontier) ** weights.depth_exponent
         * (area / _TYPICAL_AREA) ** weights.area_exponent
         * (2 * surroundings + 0.1) ** weights.surroundings_exponent
     )
+    exponent = 1.0 if cover == COVERED else weights.outdoor_exponent
+    return float(value**exponent * (weights.gap if area < 1 else 1.0))
 
 
 @compile_inner_kernel

@@ -10,48 +10,51 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.exploration.arrays import Mask
+from tilemesh.exploration import sectors
 from tilemesh.exploration.deployment import plan_first_goals
-from tilemesh.exploration.frontiers import routes
 from tilemesh.exploration.frontiers.cell_map import CellMap
 from tilemesh.exploration.frontiers.cells import (
+    CELL_VOXELS,
     SURFACE,
     TOUCHED,
     VISITED,
-    get_cell,
     get_cell_center,
 )
 from tilemesh.exploration.frontiers.cover import COVERED
+from tilemesh.exploration.frontiers.router import CellRouter
+from tilemesh.exploration.frontiers.routes import LEVEL_STEP_COST
 from tilemesh.exploration.frontiers.selection import Scout, Weights, select_frontier
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
-from tilemesh.exploration.sectors import get_sector
 from tilemesh.exploration.survey import Survey
 from tilemesh.model.kernel import ChargeOperations, Records
-from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
 _WEIGHTS: Final = Weights()
 _DOOR_SEARCH_START_M: Final = 8.0
 """For this flight, a door searcher leaves the covered space at the entrance to the others."""
-_DOOR_SEARCH_COVERED_WEIGHTS: Final = (0.1, 1.5)
-"""During that flight and after it, where an outer wall has 1."""
+_DOOR_REACH: Final = 30.0
 _DEPLOYMENT_TIMEOUT_FACTOR: Final = 1.2
-_CLAIM_AGE_SHARE: Final = 0.6
+_DEPLOYMENT_MARGIN_S: Final = 7.0
+_MAX_OUTDOOR_CLIMB_M: Final = 0.9
+_CLAIM_AGE_SHARE: Final = 0.3
 """Scouts fly slower than they claim. Without this, two would each leave a frontier to the other."""
-_CLAIM_TIE_S: Final = 1.0
-"""The lead of the scout with the lower id."""
+_CLAIM_TIE_S: Final = 3.0
+"""The lead of the scout with the lower id. It exceeds the error of a claim that is some s old."""
 _MAJOR_VALUE: Final = 0.4
+_ROOM_VALUE: Final = 1.0
+_OUTDOOR_SHARE: Final = 0.07
+"""While a covered frontier has `_ROOM_VALUE`, scouts follow each other there: it will branch."""
+_RUIN_COVER_WEIGHTS: Final = (1.0, 0.55, 0.6, 0.05, 0.0)
+"""A ruin with open sides has ways in at any height."""
 _LOOK_AROUND_S: Final = 1.4
-_ARRIVAL_COST: Final = 10
+_ARRIVAL_COST: Final = 14
+_SIGHT_COST: Final = 45
 _VISIT_NODE_COST: Final = 20
-_STALL_DISTANCE: Final = 4.0
-_STALL_TIMEOUT_S: Final = 4.0
 _MAX_PLAN_INTERVAL_S: Final = 3.0
-_MAX_BLOCKED_COUNT: Final = 64
-_DETOUR_COST: Final = 30
+_MAX_UNBLOCK_COUNT: Final = 3
 _IDLE_INTERVAL_S: Final = 3.0
-_NO_VOXELS: Final = np.zeros((0, 2), np.int64), (math.inf, math.inf, math.inf)
+_MAX_UNSEEN_SHARE: Final = 0.15
 
 
 class FrontierSurvey(Survey):
@@ -64,133 +67,156 @@ class FrontierSurvey(Survey):
         charge: ChargeOperations,
     ) -> None:
         super().__init__(node_id, plan, table, generator, charge)
-        self._costs = np.empty(0, np.uint16)
-        """By cell. Between two plans, they are the costs to `_goal_cell`."""
         self._own_cell = self._goal_cell = self._home_cell = -1
-        self._blocked_cells = np.empty(0, np.int64)
-        """Their edges have led this scout nowhere, as after a collapse. The newest are last."""
-        self._uses_cells = False
-        self._is_door_searcher = self._is_perimeter or node_id == plan.scout_ids[0] + 1
+        self._uses_cells = self._is_mapping = False
+        self._has_open_rooms = True
+        self._is_door_searcher = self._is_perimeter or plan.scout_ids.index(node_id) in (1, 15)
         """Whether it first follows the outer walls, to find other ways in."""
         self._is_perimeter &= not table.may_have_cells
         self._launched_at = plan.get_launch_time_s(node_id)
-        self._deployment_end_at = (
-            self._launched_at + _DEPLOYMENT_TIMEOUT_FACTOR * self._transit_s + 7
-        )
-        self._stall_point: Vector = (0.0, 0.0, 0.0)
-        self._moved_at = self._steered_at = 0.0
-        self._arrived_at = math.inf
+        self._deployment_s = _DEPLOYMENT_TIMEOUT_FACTOR * self._transit_s + _DEPLOYMENT_MARGIN_S
+        self._arrived_at, self._arrival_z, self._steered_at = math.inf, 0.0, -math.inf
+        self._unblock_count, self._speed_m_s = 0, plan.navigation.speed_m_s
+        self._voxel_s = self._grid.voxel_m / self._speed_m_s
 
     def poll_work(self, now: float) -> bool:
         cells = self._table.cells
         if cells is None or not self._uses_cells:
-            return super().poll_work(now)
+            return super().poll_work(now) or self._start_last_resort(now)
         if self.goal is None and now >= self._idle_s:
-            self._select_frontier(now, cells, None)
+            self._select_frontier(now, CellRouter(cells, self._own_cell, self._charge), None)
         return self.has_work
 
+    def _start_last_resort(self, now: float) -> bool:
+        """Start a cell map if the sector policy has ended with much of the box unseen."""
+        table, grid = self._table, self._grid
+        if table.cells is None and table.may_have_cells and (table.claim_expiry_s < now).all():
+            flags = table.flags[: grid.shape[0] * grid.shape[1] * grid.roof_layer]
+            if np.mean(flags & (sectors.TOUCHED | sectors.HEARSAY) == 0) > _MAX_UNSEEN_SHARE:
+                table.start_cells()
+        return table.cells is not None and self._is_mapping
+
     def select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
-        cells, is_linked = self._table.cells, pilot.linked_nodes
-        is_deploying = self.is_deploying and now < self._deployment_end_at
+        router, self._is_mapping = pilot.router, pilot.is_mapping
+        is_deploying = (
+            self.is_deploying
+            and self.goal is not None
+            and now < self._launched_at + self._deployment_s
+        )
+        is_deploying &= not self._is_climbing_outdoors(pilot)
         self._uses_cells = not (
-            cells is None
-            or is_linked is None
+            router is None
+            or not pilot.is_mapping
             or (is_deploying and not self._is_door_searcher)
             or self._has_new_region
             or len(self._table.reopened_sectors)
         )
-        if cells is None or is_linked is None or not self._uses_cells:
+        if router is None or not self._uses_cells:
             return super().select_target(pilot, now, tree)
-        if not len(self._costs):
-            self._costs = np.empty(len(cells.flags), np.uint16)
-            self._home_cell = cells.find_cell(tuple(plan_first_goals(self._plan)[self._node_id]))
-        self.is_deploying = self._has_views = self._has_major_views = False
-        self._own_cell = _get_node_cell(cells, tree, int(is_linked.argmax()))
-        self._check_progress(pilot, now, cells, tree, is_linked)
-        self._select_frontier(now, cells, pilot)
+        if self._own_cell < 0:
+            x, y, z = plan_first_goals(self._plan)[self._node_id].tolist()
+            z = self._plan.entrance[2] if self._is_door_searcher else z
+            self._home_cell = router.cells.find_cell((x, y, z))
+        self.is_deploying = self.is_sweeping = self._has_views = self._has_major_views = False
+        self._own_cell = router.own_cell
+        self._mark_visit(pilot, router, now, tree)
+        self._select_frontier(now, router, pilot)
         if self._goal_cell < 0:
             return 0
-        self._fill_costs(cells, self._goal_cell, int(self._costs[self._goal_cell]) + _DETOUR_COST)
         pilot.plan_as_transit()
-        return routes.select_route_node(cells.shape, self._costs, tree, is_linked)
+        self._steered_at = now
+        return router.select_node(now, tree, self._goal_cell)
 
-    def _check_progress(
-        self, pilot: Pilot, now: float, cells: CellMap, tree: Records, is_linked: Mask
-    ) -> None:
-        """Mark a goal that the scout has looked around from, or block a way that it cannot fly."""
-        point, costs = pilot.voxels.point, self._costs
-        is_resuming, self._steered_at = now > self._steered_at + _MAX_PLAN_INTERVAL_S, now
-        if is_resuming or self._goal_cell < 0:
-            self._stall_point, self._moved_at, self._arrived_at = point, now, math.inf
+    def _is_climbing_outdoors(self, pilot: Pilot) -> bool:
+        """The sector policy would follow the outer wall to a goal on an upper floor."""
+        height_m = pilot.voxels.convert_to_metres(pilot.voxels.point)[2] - self._plan.entrance[2]
+        return pilot.zone >= self._grid.sector_count and height_m > _MAX_OUTDOOR_CLIMB_M
+
+    def _mark_visit(self, pilot: Pilot, router: CellRouter, now: float, tree: Records) -> None:
+        """Mark the goal once the scout has looked around from it.
+
+        In the open, that also holds for the cells beside it. At a surface, as on narrow stairs,
+        each step shows something new.
+        """
+        flags, costs, z = router.cells.flags, router.costs, pilot.voxels.point[2]
+        if self._goal_cell < 0 or now > self._steered_at + _MAX_PLAN_INTERVAL_S:
+            self._arrived_at = math.inf
             return
-        if math.dist(point, self._stall_point) > _STALL_DISTANCE:
-            self._stall_point, self._moved_at = point, now
-        max_cost = _ARRIVAL_COST if pilot.has_arrived else routes.LEVEL_STEP_COST
-        is_at_goal = costs[self._own_cell] <= max_cost
-        self._arrived_at = min(self._arrived_at, now) if is_at_goal else math.inf
-        if now >= self._arrived_at + _LOOK_AROUND_S:
-            self._moved_at, self._arrived_at = now, now - _LOOK_AROUND_S + 0.4
-            cells.flags[self._goal_cell] |= VISITED
-            for node in np.flatnonzero(is_linked & (tree["cost"] < _VISIT_NODE_COST)).tolist():
-                cell = _get_node_cell(cells, tree, node)
-                cells.flags[cell] |= VISITED * bool(costs[cell] <= routes.LEVEL_STEP_COST)
-        elif now > self._moved_at + _STALL_TIMEOUT_S:
-            self._moved_at = now
-            node = routes.select_route_node(cells.shape, costs, tree, is_linked)
-            cell = _get_node_cell(cells, tree, node)
-            blocked = routes.list_next_cells(cells.flags, cells.shape, costs, cell) or [cell]
-            self._blocked_cells = np.append(self._blocked_cells, blocked)[-_MAX_BLOCKED_COUNT:]
+        is_narrow, cost = flags[self._goal_cell] & SURFACE, costs[router.own_cell]
+        is_at_goal = pilot.has_arrived and cost <= _ARRIVAL_COST
+        is_at_goal |= not is_narrow and cost <= LEVEL_STEP_COST
+        if not is_at_goal:
+            self._arrived_at = math.inf
+        elif self._arrived_at > now or (is_narrow and abs(z - self._arrival_z) > 1):
+            self._arrived_at, self._arrival_z = now, z
+        elif now >= self._arrived_at + _LOOK_AROUND_S:
+            router.record_progress(now)
+            flags[self._goal_cell] |= VISITED
+            for node in np.flatnonzero(router.linked_nodes & (tree["cost"] < _VISIT_NODE_COST)):
+                cell = router.get_node_cell(tree, int(node))
+                if costs[cell] <= LEVEL_STEP_COST and not flags[cell] & SURFACE:
+                    flags[cell] |= VISITED
 
-    def _select_frontier(self, now: float, cells: CellMap, pilot: Pilot | None) -> None:
+    def _select_frontier(self, now: float, router: CellRouter, pilot: Pilot | None) -> None:
         """Select and claim the goal. A landed scout has no `pilot`."""
-        voxel_s = self._grid.voxel_m / self._plan.navigation.speed_m_s
-        self._idle_s = now + _IDLE_INTERVAL_S
-        self._fill_costs(cells, self._own_cell, routes.UNREACHED)
+        cells, self._idle_s = router.cells, now + _IDLE_INTERVAL_S
         if self._home_cell >= 0 and cells.flags[self._home_cell] & (TOUCHED | SURFACE):
             self._home_cell = -1
-        others = cells.list_claimants(now)
+        is_at_start = now < self._launched_at + _DOOR_SEARCH_START_M / self._speed_m_s
+        weights = _WEIGHTS
+        if self._is_door_searcher:
+            weights = weights._replace(door_reach=0.0 if is_at_start else _DOOR_REACH)
+        elif self._table.is_open_sided:
+            weights = weights._replace(cover=_RUIN_COVER_WEIGHTS)
+        elif self._has_open_rooms:
+            weights = weights._replace(outdoor_share=_OUTDOOR_SHARE)
+        router.fill_costs()
+        scout = self._describe_scout(now, cells, pilot)
+        selection = select_frontier(cells.flags, cells.shape, router.costs, scout, weights)
+        self._charge(selection.operation_count)
+        if selection.max_value < _MAJOR_VALUE:
+            self._give_up_near_goal(router, selection.goal)
+        self._goal_cell, self.goal = selection.goal, None
+        self._has_major_goal = selection.max_value >= _MAJOR_VALUE
+        self._has_open_rooms = selection.max_covered_value >= _ROOM_VALUE
+        if selection.max_covered_value < _MAJOR_VALUE:
+            self._unblock_cells(cells)
+        if selection.goal < 0:
+            self._is_door_searcher &= is_at_start
+            return
+        self.goal = sectors.get_sector(self._grid, *get_cell_center(cells.shape, selection.goal))
+        cost = int(router.costs[selection.goal])
+        cells.claim_cell(now, self._node_id, selection.goal, cost * self._voxel_s)
+        is_at_entrance = router.costs[cells.entrance] < _DOOR_REACH
+        if selection.cover == COVERED and cost <= _ARRIVAL_COST and not is_at_entrance:
+            self._is_door_searcher = False
+
+    def _give_up_near_goal(self, router: CellRouter, new_goal: int) -> None:
+        """Mark a goal that proves useless from nearby, or it would attract scouts from afar."""
+        if self._goal_cell < 0 or (cost := int(router.costs[self._goal_cell])) > _SIGHT_COST:
+            return
+        if new_goal < 0 or router.costs[new_goal] > cost + _ARRIVAL_COST:
+            router.cells.flags[self._goal_cell] |= VISITED
+
+    def _unblock_cells(self, cells: CellMap) -> None:
+        """A scout without major work indoors tries again the ways on which it has stalled."""
+        if len(cells.blocked_cells) and self._unblock_count < _MAX_UNBLOCK_COUNT:
+            cells.blocked_cells = cells.blocked_cells[:0]
+            self._unblock_count += 1
+
+    def _describe_scout(self, now: float, cells: CellMap, pilot: Pilot | None) -> Scout:
+        others, grid = cells.list_claimants(now), self._grid
         others = others[others != self._node_id]
         flights_s = cells.claim_flights_s[others] + _CLAIM_TIE_S * np.sign(others - self._node_id)
         flights_s -= (1 - _CLAIM_AGE_SHARE) * (now - cells.claimed_at[others])
-        scout = Scout(
-            *((pilot.voxels.window, pilot.voxels.point) if pilot else _NO_VOXELS),
-            cells.find_cell(self._plan.entrance),
-            self._goal_cell,
-            self._home_cell,
-            cells.claimed_cells[others].astype(np.int64),
-            flights_s / voxel_s,
-            self._salt,
+        return Scout(
+            window=pilot.voxels.window if pilot else np.zeros((0, 0), np.int64),
+            point=pilot.voxels.point if pilot else (math.inf, math.inf, math.inf),
+            entrance=cells.entrance,
+            previous_goal=self._goal_cell,
+            home=self._home_cell,
+            roof_level=int(grid.layer_edges[grid.roof_layer]) // CELL_VOXELS + 1,
+            claimed_cells=cells.claimed_cells[others].astype(np.int64),
+            claim_costs=flights_s / self._voxel_s,
+            salt=self._salt,
         )
-        selection = select_frontier(
-            cells.flags, cells.shape, self._costs, scout, self._get_weights(now)
-        )
-        self._charge(selection.operation_count)
-        self._goal_cell, self.goal = selection.goal, None
-        self._has_major_goal = selection.max_value >= _MAJOR_VALUE
-        if selection.goal < 0:
-            return
-        self.goal = get_sector(self._grid, *get_cell_center(cells.shape, selection.goal))
-        cost = int(self._costs[selection.goal])
-        cells.claim_cell(now, self._node_id, selection.goal, cost * voxel_s)
-        if selection.cover == COVERED and cost <= _ARRIVAL_COST and not self._is_at_start(now):
-            self._is_door_searcher = False
-
-    def _is_at_start(self, now: float) -> bool:
-        return (now - self._launched_at) * self._plan.navigation.speed_m_s < _DOOR_SEARCH_START_M
-
-    def _get_weights(self, now: float) -> Weights:
-        if not self._is_door_searcher:
-            return _WEIGHTS
-        covered = _DOOR_SEARCH_COVERED_WEIGHTS[not self._is_at_start(now)]
-        return _WEIGHTS._replace(cover=(covered, 1.0, *_WEIGHTS.cover[2:]))
-
-    def _fill_costs(self, cells: CellMap, source: int, max_cost: int) -> None:
-        self._charge(
-            routes.fill_costs(
-                cells.flags, cells.shape, self._blocked_cells, source, max_cost, self._costs
-            )
-        )
-
-
-def _get_node_cell(cells: CellMap, tree: Records, node: int) -> int:
-    return get_cell(cells.shape, int(tree["x"][node]), int(tree["y"][node]), int(tree["z"][node]))

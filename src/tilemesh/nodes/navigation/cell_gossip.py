@@ -14,7 +14,7 @@ from tilemesh.nodes.navigation.gossip import scale_interval, select_neighbour
 from tilemesh.nodes.navigation.messages import CellGossip
 from tilemesh.protocol.hardware import TrafficClass
 
-_SCOUT_INTERVAL_S: Final = 3.5
+_SCOUT_INTERVAL_S: Final = 2.8
 _RELAY_INTERVAL_S: Final = 3.5
 _MAX_INTERVAL_S: Final = 30.0
 _QUIET_SHARE: Final = 0.5
@@ -61,4 +61,6 @@ class CellGossiper:
         self, now: float, peer: int, update: CellUpdate, digest: CellDigest | None = None
     ) -> None:
         message, key = CellGossip(update, digest), ("cells", digest is None)
-        self._context.send_message(now, peer, message, TrafficClass.CONTROL, key=key)
+        self._context.send_message(
+            now, peer, message, TrafficClass.CONTROL, key=key, is_expendable=True
+        )

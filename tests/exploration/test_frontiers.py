@@ -1,0 +1,75 @@
+"""Swarms leave no room unseen. A time limit is twice the planned flight and 20 s."""
+
+import numpy as np
+import pytest
+
+from testbed.exploration.buildings import SITES, Site
+from testbed.exploration.coverage import Coverage
+from testbed.exploration.flights import fly_until
+from testbed.exploration.swarm import Swarm
+from testbed.exploration.worlds import create_world
+from tilemesh.exploration.frontiers.cells import EDGE
+from tilemesh.exploration.frontiers.router import CellRouter
+from tilemesh.model.kernel import ignore_operations
+from tilemesh.world.world import build_world
+
+
+def create_swarm(site, directory, *overrides):
+    return Swarm(build_world(site.load_scenario(directory, *overrides)))
+
+
+def create_two_flats(yaw_deg=0.0):
+    """Flats of 2 x 9 m in the same sectors. The second has its door at the back."""
+    site = Site(6, entrance=(1, -1.2, 1.25), yaw_deg=yaw_deg)
+    site.add_terrain(4, 9, 2)
+    site.add_shell(4, 9, [0])
+    site.add_wall(2, (0, 9), 0)
+    site.cut_box((0.5, 1.5), (-0.3, 0), (0, 2.1))
+    site.cut_box((2.5, 3.5), (9, 9.3), (0, 2.1))
+    return site
+
+
+def list_cell_maps(swarm):
+    return [cells for node in swarm.nodes.values() if (cells := node.navigation.table.cells)]
+
+
+@pytest.mark.parametrize("name", ["flats", "ruin", "tunnels", "warehouse"])
+def test_generated_building_is_explored_in_time(tmp_path, name):
+    swarm = create_swarm(SITES[name](1), tmp_path)
+    coverage = Coverage(swarm)
+    assert coverage.fly_until_explored(2 * coverage.truth.compute_flight_bound() + 20)
+
+
+@pytest.mark.parametrize("yaw_deg", [0, 35])
+def test_flat_behind_its_own_door_is_explored_and_no_edge_crosses_its_wall(tmp_path, yaw_deg):
+    swarm = create_swarm(create_two_flats(yaw_deg), tmp_path)
+    fly_until(swarm, swarm.is_at_rest, timeout_s=240)
+    assert Coverage(swarm).measure_min_recall() > 0.97
+    cells, yaw_rad = list_cell_maps(swarm)[0], np.radians(yaw_deg)
+    first, second = (
+        cells.find_cell((point.real, point.imag, 1.5))
+        for point in np.exp(1j * yaw_rad) * np.array([1 + 4.5j, 3 + 4.5j])
+    )
+    router = CellRouter(cells, first, ignore_operations)
+    router.fill_costs()
+    assert 60 < router.costs[second] < 200  # In voxels of 0.2 m: around the building.
+
+
+@pytest.mark.parametrize("fault", ["destroyed", "restarted", "false edges"])
+def test_last_scout_finds_the_second_flat_after_a_fault(tmp_path, fault):
+    swarm = create_swarm(create_two_flats(), tmp_path)
+    fly_until(swarm, lambda: swarm.t >= 12, timeout_s=12)
+    del swarm.nodes[5], swarm.nodes[6]
+    if fault == "restarted":
+        for node in swarm.nodes.values():
+            node.start_navigation()
+    for cells in list_cell_maps(swarm) if fault == "false edges" else ():
+        first, last = cells.find_cell((1, 4, 1.5)), cells.find_cell((5.5, 4, 1.5))
+        cells.flags[first:last] |= EDGE
+    assert Coverage(swarm).fly_until_explored(timeout_s=150)
+
+
+def test_garage_gets_no_cell_map():
+    swarm = Swarm(create_world("building.width_m=24", "building.depth_m=24", "swarm.drones=12"))
+    fly_until(swarm, lambda: swarm.t >= 40, timeout_s=40)
+    assert not list_cell_maps(swarm)
