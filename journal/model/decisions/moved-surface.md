@@ -88,3 +88,25 @@ removal of the sheet rule cost nothing that shows there.
 **Size.** `model/sampling/` grew from 3,252 to 3,559 lines. The cover vote and the sheet rule were only about 70 lines, and they did not do the job:
 telling 0.1 m from a view's error needs a mean, a step test and a flood fill (255 lines), and their wiring. Finer base views would make one threshold
 enough, but every read would pay for them; that was not measured.
+
+## Which side has moved, and the notice
+
+**The lost face, traced.** A pose that is 0.1 m low gives the floor a residual of about −80, and a slab on it −29. The rule "the inner side has moved if the view's error cannot explain it"
+then lowered the floor, and left the slab. It ignored the pose's error. Three of four heights in `test_moved_surface.py` found none of the slab that way. Sunken floor was the same
+mistake with the other sign. Now both bounds include the error radius, and within them the side stays that has twice as many patches of the same mapped plane, in the tile and the eight around it.
+The count only chooses the side, so it does not turn ramps into moves as the tile's median did.
+
+`python -m benchmarks.moved_surface`, 0.1 m, after 60 s:
+
+| Case | Faces | Before: mean, worst | After | After, on new seeds |
+|---|---|---|---|---|
+| Sunken floor | 8 | 0.45, 0.03 | 0.68, 0.38 | 0.74, 0.59 |
+| Drift of 0.01 m/√s | 24; 18 new | 0.95, 0.44 | 0.95, 0.27 | 0.92, 0.21 |
+| Exact poses | 9 new | | | 0.99, 0.93 |
+
+So in flight the drift case did not improve on these seeds. In the worst face, part of the slab was replaced, and most of it was drawn at the floor's height. The likely cause: a replacement is at least the view's
+distance plus one step, and a view that is 8 cm low and a pose that is low leave 2 cm. The replica could add the *step* to its exact distance instead, which changes the merge, and was not built.
+
+**The notice** compares two views of a tile. A threshold of one GEOMETRY step announced 2 to 4 false areas in `field-demo` and dozens in `field`, since the code of a whole plane flips when a neighbour is added.
+With the sum of both views' steps there were none in those runs, but 0.1 m shows only between FULL views. On the new seeds, 29 of 39 faces were announced, and one of 16 runs had a false notice of 5 m².
+Sending the replica's replaced cells with each view would be exact, for a byte a view.

@@ -5,7 +5,7 @@ had a guess of their own, and each guess had a counterexample that gave the same
 
 **Design.** [The manual](../../../docs/verified-floor.md) has the rules. A scout judges columns from its own frames, and sends only verdicts. They are a section of their own in
 deltas and views, so the log, the feed and the audit carry them unchanged. The goals were no unsafe verified pixel in 100 buildings, 80% of the floor of
-`field-demo` 60 s after its map is usable, and any route within 60 s of a tap. **None of the three is met.**
+`field-demo` 60 s after its map is usable, and any route within 60 s of a tap. **None of the three was met** by this first design. [The second](evidence-against-gaps.md) replaced its rules for support.
 
 ## Results
 

@@ -55,3 +55,6 @@ Other buildings lose 0.1% of their free pixels. The test is `test_beam_whose_sid
 In eight further flights, three beams of 0.18 to 0.22 m kept a free gap one pixel wide, as they did before this fix.
 
 **Since** [verified floor](../../model/decisions/verified-floor.md), a free pixel also needs a `FLAT` verdict. `test_low_beam_is_never_flat` replaces that expected failure.
+
+**A flat, unverified pixel that was occupied** was no error. A riser of 0.19 m stood in the next row of pixels, and its upright patches were mapped one pixel off, which makes
+a low beam. The test took "flat" from the floor's height alone; it now leaves out pixels beside upright patches, and also runs at the time that showed this.

@@ -15,7 +15,6 @@ from tilemesh.exploration import floor_views
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.model.kernel import ChargeOperations, Records
-from tilemesh.model.verification.open_floor import weigh_heights
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
@@ -148,7 +147,4 @@ class FloorSurvey:
     def _list_needs(self) -> Records:
         needs, is_assigned = self._store.list_needs(), np.zeros(len(self._table.flags), np.bool_)
         is_assigned[self._sectors] = True
-        needs = needs[floor_views.mark_assigned_needs(needs, self._table.grid, is_assigned)]
-        if not self.is_task:
-            needs["weight"] *= weigh_heights(self._plan.floor_levels_m, needs["position"][:, 2])
-        return needs
+        return needs[floor_views.mark_assigned_needs(needs, self._table.grid, is_assigned)]

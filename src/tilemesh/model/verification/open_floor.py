@@ -1,6 +1,5 @@
 """The mapped floor of a tile on which no scout has a verdict."""
 
-from collections.abc import Sequence
 from typing import Final
 
 import numpy as np
@@ -15,16 +14,6 @@ from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
 
 OPERATIONS: Final = 40 * layer.VERDICT_COUNT
 _CLEARANCE_CELLS: Final = 2
-_LEVEL_TOLERANCE_M: Final = 0.4
-_OFF_LEVEL_WEIGHT: Final = 0.2
-
-
-def weigh_heights(
-    levels_m: Sequence[float], heights_m: NDArray[np.floating]
-) -> NDArray[np.float64]:
-    """Rubble and the tops of objects take longer to verify than a deck, and few routes use them."""
-    offsets_m = np.abs(heights_m[:, None] - np.asarray(levels_m)).min(axis=1)
-    return np.where(offsets_m < _LEVEL_TOLERANCE_M, 1, _OFF_LEVEL_WEIGHT)
 
 
 def mark_open_floor(view: TileView) -> NDArray[np.bool_]:

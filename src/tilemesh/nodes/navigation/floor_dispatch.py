@@ -12,7 +12,7 @@ from tilemesh.exploration.arrays import Doubles
 from tilemesh.model.field.layout import PATCH_AREA_M2
 from tilemesh.model.field.views import TileView
 from tilemesh.model.verification import layer
-from tilemesh.model.verification.open_floor import mark_open_floor, weigh_heights
+from tilemesh.model.verification.open_floor import mark_open_floor
 from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
@@ -39,10 +39,7 @@ class FloorDispatcher:
         """By scout."""
 
     def record_view(self, tile: int, view: TileView) -> None:
-        grid, counts = self._plan.grid, mark_open_floor(view).sum(axis=(0, 1))
-        heights_m = grid.get_tile_origin(tile)[2] + (np.arange(len(counts)) + 0.5) * grid.cell_m
-        weights = weigh_heights(self._plan.floor_levels_m, heights_m)
-        self._open_m2[tile] = PATCH_AREA_M2 * counts @ weights
+        self._open_m2[tile] = PATCH_AREA_M2 * mark_open_floor(view).any(axis=2).sum()
         is_verified = layer.mark_verified(layer.unpack_values(view.verification))
         verified_m2 = PATCH_AREA_M2 * is_verified.sum()
         if verified_m2 < self._verified_m2[tile] - _MIN_LOST_M2:

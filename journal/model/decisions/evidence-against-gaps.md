@@ -1,0 +1,97 @@
+# Verified floor needs evidence against gaps, and a margin
+
+**Problem.** With [the first rules](verified-floor.md), 32 of 77 hazard buildings had an unsafe answer: 31 pixels over a drop, 88 beside an unmarked one, and 18 routes
+without a warning. Pictures of the failures showed three causes.
+
+| Cause | Why more of the same evidence could not help |
+|---|---|
+| A grating of deep bars | A level camera's steepest ray has a slope of 0.75. With gaps of 0.15 m and bars 0.1 m deep, every ray ends on a bar, so counting rays that pass finds nothing |
+| The margin was one pixel | A pixel seems supported with a third of it over a hole. The check, and a person, need the *neighbour's centre* on floor |
+| Routes had no margin around unknown floor, and plans had | Two rules |
+
+## Pits
+
+A ray that enters a gap of width g at a distance d sinks by up to g / d of the camera's height: 5% at 3 m, against a depth noise of 1%. The height of the camera cancels.
+A frame's pose error is three times the noise, so the sinking shows only against the adjacent returns of the same image. A *pit* is a return that is lower than the
+highest of the next three on both sides, along a row or a column. Steps and slopes are monotonic, and give none.
+
+Share of returns that are pits, by threshold, from 150 synthetic frames of each surface:
+
+| Threshold | Solid floor | Gaps of 0.15 m at 1.9 m | 2.5 m | 3.1 m | 3.9 m |
+|---|---|---|---|---|---|
+| 3.5% | 0.7% | 26% | 19% | 14% | 9% |
+| 4% | 0.18% | 22% | 15% | 10% | 6% |
+| **4.5%** | 0.04% | 19% | 11% | 6% | 3% |
+
+One neighbour on each side instead of three halves the rate. The last row is about 0.66 m² / d², which is what a clean return is worth in `gap_score`, a sequential test.
+With the density of rays, the evidence falls as the fifth power of the distance: only views within about 3 m count.
+
+## What each part gave
+
+Replays of the logged frames of 18 hazard buildings, each scout with its own columns; a pixel counts if it was verified at any of five times.
+
+| Rules | Verified pixels | Over a drop | Beside one | Sound floor with `DROP` |
+|---|---|---|---|---|
+| Before | 63,502 | 18 | 99 | 314 |
+| Pits, a margin of two pixels, and `DROP` only for rays under known floor | 41,282 | 0 | 1 | 112 |
+| The outer ring may be an open drop | 42,275 | 0 | 1 | 112 |
+
+That first version asked for a likelihood ratio of 150 from each square of four pixels, which cost too much. Share of `field-demo` verified at 105 s, on the old flights of seed 11:
+
+| Rules | Share |
+|---|---|
+| Before | 0.74 |
+| First version | 0.50 |
+| With a margin of one pixel | 0.68 |
+| With no least evidence; and no pits either | 0.68; 0.71 |
+| **A ratio of 7, lighter pits, and the margin at low ceilings** | 0.67 |
+
+The ratio was lowered on this bench: a hole of 0.5 to 1.2 m under the worst grating of the generator, at a random angle, seen from one side. Failures of 120:
+
+| Rule | Gaps of 0.15 m, bars 0.1 m deep | 0.21 m and 0.08 m |
+|---|---|---|
+| No pits | 117 | 22 |
+| Pits, and a ratio of 1 | 0 | 0 |
+| **Pits, and a ratio of 7** | 0 | 0 |
+
+A ratio of 1 suffices there because the sweeps of free space bring enough rays by themselves. The roughness of a column, and its counts of rays, passes and edges, were deleted.
+
+**Low ceilings.** One of 12 further buildings had a ceiling at 1.79 m that reached 25 mm into a verified pixel, and was seen only from below. A pixel beside an overhang now takes its limit.
+
+**False drops.** A ray that skims a descending slope also ends far under the pixel that it enters, so rubble was red, which closed routes. A ray now has to pass under floor beyond that pixel.
+
+## Results
+
+See [the manual](../../../docs/verified-floor.md#figures).
+
+## Speed: the goals are missed
+
+The roofline: a frame gives about 33 pixels their 1.5 expected hits, so 17 scouts could verify `field-demo` in 15 s of frames. Half of each frame lies outside the scout's area, and
+that evidence is lost, which leaves about 12 pixels a frame. The flights reach 3 to 4, since the last slice or speck of an area takes as long as the rest.
+
+Share at 115 s in a closed loop on an ideal mesh, seed 11 (and 13 from the fourth row on). Runs differ by about 0.02.
+
+| Change | Share |
+|---|---|
+| The first version of the rules, with the old view planner, which flew at 2 m and so saw no floor within 2.7 m | 0.51 |
+| Views planned from the evidence that a frame gives | 0.52 to 0.56 |
+| Nearer viewpoints, leaving later, and the lower ratio | 0.64 |
+| Taken back: level floor first | 0.66 to 0.68 |
+| Rejected: needs outside the scout's area at half weight | 0.48 |
+| No gain: areas of 18 m², fewer attempts, shorter timeouts, leaving sooner | 0.63 to 0.66 |
+
+Level floor first gave 64 and 65% in two full runs, but only 13 and 30 of 40 targets had any route, since the stairs stayed half mapped; the verifying scouts often finish them.
+On later code, one seed had 39 routes either way, and 60% against 59%. One point was not worth that risk.
+
+**Summing across scouts** was measured by replaying all frames into one store: 0.82 against 0.74 on seed 11, and 0.76 against 0.58 on seed 13, with the old rules; 0.61 against 0.50 with the
+first version. It was not built. It puts counts on the air before the map is usable, and a hazard has to reset sums that arrive in any order. It is the largest gain that remains.
+The way from a scout to the tablet took 13 s, which is another 10 points. Rims, the strips along walls and rubble, which has true pits, are about a fifth of the floor.
+
+**Stairs need better evidence, not a flight pattern.** With 400 views from random points in a stairwell, only 44% of it was verified, in a strip of one pixel.
+The corner of a wall and a riser gives pits; forgiving those gave 49% and a strip of three pixels on one flight, but no whole route, so it was dropped. The rest is false hits and passes where
+a flight crosses the border of two bands, or has the next flight beside it: a column takes its first height from a neighbour, and there is one column for each band.
+
+## Size
+
+`viewer/` lost the plan's own margin, and gained the older floor, overruled regions and moved surface; `model/sampling/` gained the choice of a step's side. A search for unused names found none.
+The rules for unverified floor stay, since routes over it are how scouts get sent. So neither package is smaller than before.
