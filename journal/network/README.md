@@ -16,6 +16,8 @@ Links, medium access and routes.
 | [shared-air](decisions/shared-air.md) | Run the whole air on one host, which the others reach over TCP |
 | [request-layer](decisions/request-layer.md) | One level of suspicion, and one place for timeouts |
 | [scoped-routes](decisions/scoped-routes.md) | Routes to the nearest relays only |
+| [air-bytes](decisions/air-bytes.md) | Ask for a lost acknowledgement, give scouts one channel, and confirm no periodic report |
+| [tablet-intake](decisions/tablet-intake.md) | Advertise each path's queue delay, and spread the feed by it |
 
 ## Bugs
 
@@ -25,4 +27,5 @@ Links, medium access and routes.
 | [fast-radio-delivers-nothing](bugs/fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [loss-estimate-ignored-failures](bugs/loss-estimate-ignored-failures.md) | A link's loss estimate ignored failed frames |
 | [replayed-beacons](bugs/replayed-beacons.md) | A recorded beacon created a route to a destroyed relay |
+| [seed-dependent-tests](bugs/seed-dependent-tests.md) | Network tests passed only on some seeds |
 | [tests-looser-than-first-release](bugs/tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |

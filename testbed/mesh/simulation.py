@@ -23,6 +23,7 @@ from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.scenario.schema import RadioSection
 from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.links import Links
+from tilemesh.world.radio.site import SiteParameters
 
 MAX_DURATION_S: Final = 600
 FLOOR_HEIGHT_M: Final = 3.0
@@ -119,6 +120,7 @@ class MeshTestbed:
         *,
         flying_ids: Iterable[int] = (),
         plan: MissionPlan | None = None,
+        site: SiteParameters | None = None,
         seed: int = 1,
         **radio: Any,
     ) -> None:
@@ -137,7 +139,7 @@ class MeshTestbed:
         self._positions = {n: item for n, item in enumerate(positions) if n not in flying_ids}
         self._node_ids = range(self.plan.drone_count + 1)
         penalties_m = float(self.radio.slab_penalty_m), float(self.radio.shadowing_m)
-        site = FLOOR_HEIGHT_M * np.arange(1, 100), *penalties_m, seed
+        site = site or (FLOOR_HEIGHT_M * np.arange(1, 100), *penalties_m, seed)
         self.links = Links(self.radio, site, self._get_positions)
         self.air = Air(self.radio, self.links, MAX_DURATION_S)
         self.deliveries: dict[int, list[tuple[float, int, bytes]]] = defaultdict(list)

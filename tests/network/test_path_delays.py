@@ -3,6 +3,7 @@
 import pytest
 
 from testbed.mesh.simulation import MeshTestbed, list_chain_positions
+from testbed.mesh.topologies import DIAMOND
 from tilemesh.network.discovery import beacons
 from tilemesh.protocol.radio import TrafficClass
 
@@ -26,6 +27,21 @@ def test_a_queue_near_the_tablet_delays_every_node_behind_it_until_it_drains(rad
     assert tablet_s == beside_s == 0
     testbed.run_for(35)
     assert max(list_delays_s()) < 0.01
+
+
+@pytest.mark.parametrize("busy_relay", [1, 2])
+def test_the_feed_avoids_the_relay_at_which_it_would_queue(busy_relay):
+    testbed, first_hops = MeshTestbed(DIAMOND), []
+    testbed.run_for(15)
+    testbed.repeat(0.02, lambda: testbed.send(busy_relay, 0, bytes(900), TrafficClass.FEED))
+    testbed.cut_between([1], [2])
+    testbed.run_for(20)
+    testbed.on_transmission = lambda sender, send: (
+        sender == 3 and b"view" in send.frame and first_hops.append(send.recipient)
+    )
+    testbed.repeat(0.5, lambda: testbed.send(3, 0, b"view", TrafficClass.FEED))
+    testbed.run_for(10)
+    assert set(first_hops) == {3 - busy_relay}
 
 
 @pytest.mark.parametrize(
