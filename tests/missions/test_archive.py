@@ -1,6 +1,7 @@
 """Nothing acknowledged is lost when the radio time of a whole swarm ends."""
 
 import shutil
+from collections import Counter
 from contextlib import closing
 
 import pytest
@@ -27,6 +28,14 @@ def check_nothing_is_lost(directory, min_acknowledged_count=100):
     assert (audit.acknowledged_lost, audit.archive_count) == (0, 1)
     assert audit.acknowledged_count >= min_acknowledged_count
     return audit
+
+
+def count_entries(records):
+    """Return, by shard, the highest index that the telemetry `records` report as committed."""
+    indices = Counter()
+    for record in records:
+        indices |= {n: shard["commit_index"] for n, shard in record.status["shards"].items()}
+    return indices
 
 
 @pytest.fixture(scope="module")
@@ -81,12 +90,23 @@ def test_a_fault_near_the_end_loses_nothing(tmp_path, faults):
     check_nothing_is_lost(simulate_incident(tmp_path, faults=faults))
 
 
+def test_no_acknowledged_delta_is_lost_if_the_tablet_is_silent_until_the_end(tmp_path):
+    """Scouts write on, so some of their reads are of versions that no remaining log has."""
+    outage = {"at_s": 62, "kind": "out_of_range", "target": "tablet", "duration_s": 100}
+    audit = audit_run(simulate_incident(tmp_path, faults=[outage]).path)
+    assert audit.acknowledged_count > 100
+    assert audit.acknowledged_lost == 0
+    assert [text for text in audit.violations if not text.endswith("no log produces")] == []
+
+
 def test_writes_stop_while_the_tablet_is_too_far_behind(tmp_path):
     """At 40 kbit/s, the logs of the outage alone would outlast the radio time."""
     outage = {"at_s": 5, "kind": "out_of_range", "target": "tablet", "duration_s": 68}
     directory = simulate_incident(tmp_path, "radio.bitrate_kbit_s=40", faults=[outage])
     check_nothing_is_lost(directory, min_acknowledged_count=20)
-    assert list_acknowledgement_times(directory)[-1] < CLOSING_S - 10
+    records = [r for n in range(1, 6) for r in directory.read_telemetry(f"replica-{n:03d}")]
+    early_records = [record for record in records if record.t < CLOSING_S - 10]
+    assert count_entries(early_records) == count_entries(records)
 
 
 def test_the_archive_follows_a_recovery(tmp_path):

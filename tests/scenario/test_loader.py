@@ -36,6 +36,7 @@ def test_empty_file_gives_the_defaults(tmp_path):
     [
         *("demo", "pollard", "pollard-dropout", "pollard-1000"),
         *("field", "field-demo", "field-1000", "field-hardware"),
+        *("incident", "incident-demo"),
     ],
 )
 def test_packaged_scenario_survives_a_json_round_trip(name):

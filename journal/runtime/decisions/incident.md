@@ -44,7 +44,7 @@ the list of launches says that one is still on, waits for that swarm's closing t
 
 | Option | Verdict |
 |---|---|
-| Acknowledge only what is archived | Never loses anything, but puts a second crossing of the building before every acknowledgement, and scouts' memory is already the limit of `field`. Not built |
+| Acknowledge only what is archived | Never loses anything, but puts a second crossing of the building before every acknowledgement, and scouts' memory is already the limit of `field`. So it applies only in the second half of the radio time, when a tablet's outage is most likely to outlast the radios |
 | Leaders push, like the feed | Needs a session for each tablet and shard on a 2 MB node, and a shard without a leader ships nothing. Not built |
 | **Tablets pull** | One point sets the load, a replica keeps one integer for each tablet, and a late, wiped or rolled-back tablet is the ordinary case |
 | Answer `WITHHELD` near the end, but keep committing | The tablet would show versions whose entries are then lost, which no audit can verify and no checkpoint can continue. So the shard answers `BUSY` |
@@ -53,3 +53,41 @@ the list of launches says that one is still on, waits for that swarm's closing t
 The first draft shipped only committed entries. That loses an acknowledged delta when its leader dies last: the followers hold the entry, but never learn that it is
 committed. Replicas without a leader now send their whole log, which the tree takes as a branch.
 
+On `field-demo` with `radio_time_s = 200` (seed 1), the archive took 333 kB for 1,991 entries, was within 66 entries of the logs from 96 s on, and was complete 10 s
+after the closing time. The map was usable at 60 s, as without it. It was legible at 135 s instead of 105 s: with so short a radio time, the archive has priority from 30 s on.
+
+## Checkpoints: options
+
+A tile's state deflates to 10.8 kB on `field-demo`, while its whole log of one sortie has 3 kB. The first guess was the reverse. Splitting the words into byte planes made it larger (11.4 kB).
+
+| Option | Verdict |
+|---|---|
+| Continue the same log from a snapshot | Needs compaction and snapshot transfer in the consensus. Not built |
+| Put the states into the new log, as entries | Every repair and every move of a member would copy 700 kB for a shard of `field`, and the archive would ship them back. Not built |
+| Load the earlier logs, and let replicas replay them | Smallest for the second sortie, but grows with each one |
+| Start empty, and let the tablet merge its views | Loses weights and observation times, and costs a pass of views upstream. It remains the fallback for views that no archive has |
+| **States beside the log, applied with its first entry** | The consensus changes only its first term. A state is a function of the checkpoint and the log, so repairs, recoveries and replays work as before |
+
+The checkpoint's state is version 1 of the new epoch, not version 0, because every reader takes a count of 0 for an unmapped tile.
+
+Epochs by launch time would need no list of launches, but 4,096 epochs in a week are 24 an hour, and one recovery among 48 replicas can take 48. Ids are
+per sortie, because tables on drones are indexed by them and must not grow. Names, and the tools that read a run, count on across sorties.
+
+A tablet whose checkpoint equals the sortie's builds the first views itself. Otherwise each sortie would feed it the whole map again, since every version changes.
+
+### What was tested
+
+`python -m testbed.faults.incidents` flies three sorties of different sizes from random entrances, with three tablets. Each sortie has one fault of a tablet and one of a
+replica. Seeds 100 to 104, 200 to 204, 300 to 304 and 400 to 404 had no violation. Four more runs crashed four of six replicas in the second sortie and approved the recovery;
+4 to 17 deltas were restored from the returning logs, and the third sortie continued from the result.
+
+Real processes found one bug that the simulator could not: the supervisor counted the tablets that it had ended as lost, so a fault between two sorties hit nothing.
+
+## What remains
+
+- **Overlapping sorties,** as designed above, and preparing a sortie with `plan` or on the hardware API. `nodes/tablet/sortie_start.py` needs only a disk and a plan.
+- **Tablets do not copy earlier sorties' logs from each other.** One that joins or is wiped in sortie N gets that sortie's checkpoint, and so every delta's effect, but no earlier log.
+  If all older tablets are then lost, the audit counts those deltas as lost. The radio is free between sorties, so tablets in range should sync then; in flight, 35 earlier
+  sorties would not fit into one radio time.
+- **Missing deltas are offered once.** Offering them in any later sortie needs the lineage of the checkpoint, which the audit already computes.
+- A tablet's checkpoints are whole: 1.2 MB for each sortie of `field-demo`, and by arithmetic 33 MB for `field`.

@@ -4,8 +4,13 @@ No promise depends on it, so two tablets may both direct while routes change.
 """
 
 import math
+from typing import Final
 
+from tilemesh.nodes.feed_messages import Credit, read_announcement
 from tilemesh.nodes.mesh_node import NodeContext
+
+_FURTHER_LOAD_FRACTION: Final = 0.25
+"""Of the directing tablet's feed, for all others together. Load is inverse to price."""
 
 
 def find_directing_tablet(context: NodeContext) -> int:
@@ -13,3 +18,14 @@ def find_directing_tablet(context: NodeContext) -> int:
     tablet_ids, get_cost = context.plan.tablet_ids, context.mesh.estimate_cost
     connected_ids = (n for n in tablet_ids if n == context.node_id or get_cost(n) < math.inf)
     return next(connected_ids, tablet_ids[0])
+
+
+def limit_credit(context: NodeContext, credit: Credit) -> Credit:
+    """Return what a tablet announces instead of `credit`, while a lower one's map is growing."""
+    directing_id = find_directing_tablet(context)
+    announcement = read_announcement(context.mesh, directing_id)
+    if directing_id == context.node_id or announcement is None or announcement.credit.has_permit:
+        return credit
+    price_factor = (len(context.plan.tablet_ids) - 1) / _FURTHER_LOAD_FRACTION
+    price = max(credit.price, price_factor * announcement.credit.price)
+    return credit._replace(price=price, accepts_refinements=False, has_permit=False)

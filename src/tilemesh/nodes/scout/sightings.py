@@ -39,6 +39,8 @@ _TIME_STEP_S: Final = 4
 _MAX_FLOOR_SET_COUNT: Final = 3
 _INTERVAL_S: Final = 20.0
 _REGION_INTERVAL_S: Final = 3.0
+_RESURVEY_INTERVAL_S: Final = 5.0
+"""In a later sortie, most tiles cause no delta, so their sightings are its result."""
 _MAX_TILE_COUNT: Final = 48
 _TILE_BYTES: Final = 950
 _FIXED_BYTES: Final = 4000
@@ -141,8 +143,11 @@ class SightingReporter:
             return
         retry_factor = self._context.mesh.get_retry_factor()
         self._region_report_at = now + _REGION_INTERVAL_S * retry_factor
-        if includes_all := now >= self._report_at and has_permit(self._context):
-            self._report_at = now + _INTERVAL_S * retry_factor
+        is_permitted = has_permit(self._context)
+        is_resurvey = self._context.plan.sortie.number > 0 and not is_permitted
+        if includes_all := now >= self._report_at and (is_permitted or is_resurvey):
+            interval_s = _RESURVEY_INTERVAL_S if is_resurvey else _INTERVAL_S
+            self._report_at = now + interval_s * retry_factor
         shard_items = defaultdict(list)
         for tile, seen in list(self._tiles.items()):
             if not ((includes_all or seen.is_marked) and _MIN_FRAME_COUNT in seen.frame_counts):

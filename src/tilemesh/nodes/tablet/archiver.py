@@ -20,7 +20,11 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.store import ArchiveStatus
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.versions import remove_epoch
-from tilemesh.replication.archive.deadline import compute_backlog_limit, compute_closing_time
+from tilemesh.replication.archive.deadline import (
+    compute_backlog_limit,
+    compute_closing_time,
+    compute_half_time,
+)
 from tilemesh.replication.archive.messages import (
     LOG_START,
     ArchiveReply,
@@ -32,12 +36,13 @@ from tilemesh.replication.archive.store import Archive
 _SPARE_RATE_FRACTION: Final = 0.2
 _PRIORITY_RATE_FRACTION: Final = 0.4
 _MAX_BURST_S: Final = 0.5
-_MAX_REQUEST_COUNT: Final = 8
+_MAX_REQUEST_COUNT: Final = 16
 """First attempts that await their reply. A silent shard does not count, so it blocks no other."""
 _MIN_TIMEOUT_S: Final = 3.0
 _PACKET_BYTES: Final = 100
-_TYPICAL_ENTRY_BYTES: Final = 200
-_PRIORITY_BACKLOG_FRACTION: Final = 0.5
+_TYPICAL_ENTRY_BYTES: Final = 150
+"""Of geometry. Appearance is larger, but is written only while there is spare air time."""
+_PRIORITY_BACKLOG_FRACTION: Final = 0.75
 _QUERY_INTERVAL_S: Final = 15.0
 """The feed reveals most new entries sooner."""
 _CLOSED_QUERY_INTERVAL_S: Final = 2.0
@@ -170,7 +175,7 @@ class Archiver:
         return (
             now - progress.withheld_at > _SPREAD_DELAY_S
             or backlog_bytes > _PRIORITY_BACKLOG_FRACTION * compute_backlog_limit(plan, now)
-            or plan.radio_end_s - now < (plan.radio_time_s or 0) / 2
+            or now >= compute_half_time(plan)
         )
 
     def _is_due(self, now: float, shard: int) -> bool:

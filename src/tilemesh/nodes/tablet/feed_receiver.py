@@ -12,6 +12,7 @@ from tilemesh.nodes.tablet.feed_credit import CreditController
 from tilemesh.nodes.tablet.shard_feed import ShardFeed
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.nodes.tablet.view_restorer import find_held_epoch
+from tilemesh.nodes.tablet_precedence import limit_credit
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.stations import estimate_flight_s
@@ -111,6 +112,7 @@ class FeedReceiver:
     def poll(self, now: float) -> None:
         context, feeds = self._context, self.feeds.values()
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
+        credit = limit_credit(context, credit)
         self.has_spare_air_time = credit.has_permit and credit.accepts_refinements
         context.mesh.set_announcement(now, Announcement(self.nonce, credit).encode())
         retry_factor, delay_s = context.mesh.get_retry_factor(), self._credits.capacity.delay_s

@@ -20,6 +20,7 @@ from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import CodedView, Restored, ViewId
 from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.archive.deadline import compute_half_time
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.checkpoint.records import (
@@ -123,8 +124,7 @@ class Reconciler:
                 self._min_versions[tile] = max(version, self._min_versions[tile])
 
     def poll(self, now: float, has_spare_air_time: bool) -> None:
-        plan = self._context.plan
-        if has_spare_air_time or now > (plan.sortie.start_s + plan.radio_end_s) / 2:
+        if has_spare_air_time or now >= compute_half_time(self._context.plan):
             self._checkpoint.poll(now)
         with suppress(sqlite3.Error):  # The next call tries again.
             for origin in list(islice(self._origins.values(), _TILES_PER_POLL)):

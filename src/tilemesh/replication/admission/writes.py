@@ -352,6 +352,7 @@ class WriteServer:
     ) -> None:
         """Every in-sync member has confirmed the entry, and reported its floor in that reply."""
         is_safe = self.check_spread(now) or self._archive_server.has_entry(outcome.index)
+        is_safe &= not self._archive_server.awaits_archive(now, outcome.index)
         status = Status.APPLIED if is_safe else Status.WITHHELD
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
         version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.

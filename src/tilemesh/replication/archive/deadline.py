@@ -1,5 +1,6 @@
 """How much of a log may be unarchived at a given time, if all is to be archived in time."""
 
+import math
 from typing import Final
 
 from tilemesh.protocol.mission import MissionPlan
@@ -16,6 +17,11 @@ _ASSUMED_RATE_FRACTION: Final = 0.15
 def compute_closing_time(plan: MissionPlan) -> float:
     """Return the mission time from which no shard appends a delta; infinite without a limit."""
     return plan.radio_end_s - min(_MAX_MARGIN_S, _MARGIN_FRACTION * (plan.radio_time_s or 0))
+
+
+def compute_half_time(plan: MissionPlan) -> float:
+    """Return the mission time from which an acknowledgement waits for the archive."""
+    return plan.sortie.start_s + (plan.radio_time_s or math.inf) / 2
 
 
 def compute_backlog_limit(plan: MissionPlan, now: float) -> float:

@@ -11,6 +11,7 @@ from tilemesh.replication.archive.deadline import (
     COPY_COUNT,
     compute_backlog_limit,
     compute_closing_time,
+    compute_half_time,
 )
 from tilemesh.replication.archive.messages import (
     LOG_START,
@@ -57,6 +58,10 @@ class ArchiveServer:
             index <= end.index <= log.last_index and log.get_term(end.index) == end.term
             for end in self._archived_ends.values()
         )
+
+    def awaits_archive(self, now: float, index: int) -> bool:
+        """Return whether an outage of the tablets could outlast the radios, and lose the entry."""
+        return now >= compute_half_time(self._context.plan) and index > self._find_archived_index()
 
     def handle_request(self, now: float, tablet_id: int, request: ArchiveRequest) -> None:
         """A replica without a leader also sends uncommitted entries: some may be acknowledged."""
