@@ -50,6 +50,7 @@ def test_only_coded_deltas_views_tables_of_flags_and_point_offers_are_opaque():
         "Coverage.levels",
         "Digest.versions",
         "Opening.mask",
+        "Sighting.floor_cells",
         "Passages.boxes",
         "Swath.quadrants",
         *sector_tables,

@@ -189,7 +189,7 @@ class Sighting(msgspec.Struct, frozen=True, array_like=True):
     blocks: tuple[tuple[Unsigned, Unsigned], ...]
     """Bit sets of the blocks in which it has seen surface, each with the time since which it has;
     see `tile_blocks`."""
-    floor_cells: tuple[bytes, ...] = ()
+    floor_cells: tuple[Annotated[bytes, msgspec.Meta(max_length=64)], ...] = ()
     """Timed sets of the cells in which it has seen floor; see `floor_times`."""
 
 
