@@ -121,6 +121,21 @@ def test_the_audit_finds_a_checkpoint_that_breaks_the_history(directory, tmp_pat
     assert any(expected in text for text in audit_run(directory.path).violations)
 
 
+def test_a_tablet_that_misses_a_sortie_restores_its_deltas_in_the_next(tmp_path):
+    outage = {
+        "at_s": 7200,
+        "kind": "out_of_range",
+        "target": "tablet",
+        "tablet": 0,
+        "duration_s": 100,
+    }
+    keys = KEYS | {"sorties": list_sorties(START_TIMES_S, (1, 1)), "faults": [FAULTS[0], outage]}
+    simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    assert audit_run(tmp_path).violations == []
+    rows = replay_run(tmp_path).applied
+    assert any(get_epoch(row.base_version) == 0 and get_epoch(row.version) == 64 for row in rows)
+
+
 def test_a_tablet_reads_the_disks_that_have_landed_at_its_entrance(tmp_path):
     """The tablet hears nothing, and every landing counts as one at its entrance."""
     outage = {"at_s": 0, "kind": "out_of_range", "target": "tablet", "duration_s": 100}

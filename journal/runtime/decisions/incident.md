@@ -83,11 +83,27 @@ replica. Seeds 100 to 104, 200 to 204, 300 to 304 and 400 to 404 had no violatio
 
 Real processes found one bug that the simulator could not: the supervisor counted the tablets that it had ended as lost, so a fault between two sorties hit nothing.
 
+The first checkpoints named only the version that they continued. The fault checker then showed that two outages lose deltas from the map: one tablet misses the end of
+sortie 0, and the other misses sortie 1, after which it cannot tell what the checkpoint includes. Each tile's record now lists the prefix of every sortie's log that it includes,
+and the ids that were restored from earlier ones. That adds about 10 bytes for each sortie to a record of 11 kB.
+
+## Measured on larger swarms
+
+All are single runs. `field-tower` is a third of `field`'s drones on 12 floors of 32 x 32 m, here with two entrances.
+
+| Run | Result |
+|---|---|
+| `field-tower`, `radio_time_s = 480`, seed 1 | Usable at 165 s, 12 s after it was explored. 8,717 entries and 1.0 MB, complete at 440 s; nothing lost |
+| `field-demo`, five tablets at equal prices, seeds 1 and 2 | All usable at 55 and 75 s, against 55 and 85 s for one tablet |
+| `field-tower`, five tablets with the higher price, seed 1 | One tablet: 160 s. Five: tablet 0 was not usable by 200 s, while three others were at 190 to 195 s. Two top relays were destroyed at 154 and 158 s, and the top shards' reports did not reach tablet 0 from 160 to 195 s. Its radio was at 7 to 14% then |
+
+In the first of these, the archive moved only 3 to 4 kB/s with eight requests outstanding, less than the 4.7 kB/s that leaders assume; the margin of 60 s covered that. The window is now 16,
+which has not been measured at that size. The first threshold for priority, half of the limit at 200 bytes an entry, would have started five archives before `incident`'s map is usable, by arithmetic.
+
 ## What remains
 
 - **Overlapping sorties,** as designed above, and preparing a sortie with `plan` or on the hardware API. `nodes/tablet/sortie_start.py` needs only a disk and a plan.
 - **Tablets do not copy earlier sorties' logs from each other.** One that joins or is wiped in sortie N gets that sortie's checkpoint, and so every delta's effect, but no earlier log.
   If all older tablets are then lost, the audit counts those deltas as lost. The radio is free between sorties, so tablets in range should sync then; in flight, 35 earlier
   sorties would not fit into one radio time.
-- **Missing deltas are offered once.** Offering them in any later sortie needs the lineage of the checkpoint, which the audit already computes.
 - A tablet's checkpoints are whole: 1.2 MB for each sortie of `field-demo`, and by arithmetic 33 MB for `field`.

@@ -46,7 +46,7 @@ def _describe_faults(report: Report) -> Iterator[str]:
     if report.shutdown_count and report.acknowledged_lost is not None:
         yield (
             f"The radio time of {report.shutdown_count} drones ended, and "
-            f"{report.acknowledged_lost:,} acknowledged deltas were lost."
+            f"{report.acknowledged_lost:,} acknowledged deltas are in no log."
         )
     if report.drone_collision_count:
         yield (

@@ -1,4 +1,4 @@
-"""Joins a tablet's history with a sortie that started from another checkpoint than its own.
+"""Joins a tablet's history with the checkpoint from which a sortie has started.
 
 For each tile, the tablet asks where the sortie's state came from. If its own archive goes further,
 it offers the missing deltas to the shard's leader, whose outcome records apply each once. If it is
@@ -61,9 +61,6 @@ class Reconciler:
         self._history = SiteHistory(context.platform.disk.open_file, plan, context.model)
         tiles = range(plan.grid.tile_count if plan.sortie.number else 0)
         self._unknown_tiles = dict.fromkeys(tiles)
-        with suppress(sqlite3.Error):
-            if tiles and checkpoint.file.is_built(plan.sortie.checkpoint_digest):
-                self._unknown_tiles = {t: None for t in tiles if not checkpoint.file.read_record(t)}
         self._origins: dict[int, Origin] = {}
         """Of the unknown tiles that are next to be compared."""
         self._min_versions: dict[int, int] = {}
@@ -75,6 +72,11 @@ class Reconciler:
         )
         """By shard."""
         self.deferred_tiles: set[int] = set()
+        with suppress(sqlite3.Error):
+            if tiles and checkpoint.file.is_built(plan.sortie.checkpoint_digest):
+                for record in filter(None, map(checkpoint.file.read_tile, tiles)):
+                    self._queue_missing_deltas(record.origin)
+                    del self._unknown_tiles[record.origin.tile]
 
     @property
     def is_idle(self) -> bool:
@@ -147,16 +149,21 @@ class Reconciler:
 
     def _compare_tile(self, origin: Origin) -> None:
         tile, (own, digests) = origin.tile, self._history.rebuild_tile(origin.tile)
-        deltas = [] if own.origin == origin else self._history.list_missing_deltas(origin)
         if own.origin == origin and not self._checkpoint.file.read_record(tile):
             self._checkpoint.file.write_tile(own)
             self._checkpoint.file.sync()
         self._checkpoint.request_tiles([tile])
-        self._restorations[self._context.placement.tile_shards[tile]].commands += deltas or ()
-        if held := self._views.get_name(tile):
-            is_restored = deltas is not None and origin.sortie <= own.origin.sortie
-            if _includes_view(origin, held) or (is_restored and held.digest in digests):
-                self._min_versions[tile] = 0
+        is_restorable, held = self._queue_missing_deltas(origin), self._views.get_name(tile)
+        if held and (_includes_view(origin, held) or (is_restorable and held.digest in digests)):
+            self._min_versions[tile] = 0
+
+    def _queue_missing_deltas(self, origin: Origin) -> bool:
+        """Return whether the tile will then include all that this tablet has archived of it."""
+        deltas = self._history.list_missing_deltas(origin)
+        self._restorations[self._context.placement.tile_shards[origin.tile]].commands += (
+            deltas or ()
+        )
+        return deltas is not None
 
     def _send_restoration(self, now: float, shard: int, restoration: _Restoration) -> None:
         route, context = self._directory.get_route(shard), self._context

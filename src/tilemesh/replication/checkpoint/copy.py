@@ -8,6 +8,8 @@ import math
 from collections.abc import Iterable
 from typing import Final
 
+import msgspec
+
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.requests import RequestTimers, RetrySchedule
@@ -77,9 +79,7 @@ class CheckpointCopy:
     def handle_message(self, now: float, source: int, message: CheckpointMessage) -> None:
         match message:
             case OriginQuery(tiles):
-                checkpoints = (self.file.read_tile(t) for t in tiles if self._read_record(t))
-                origins = tuple(item.origin for item in checkpoints if item)
-                self._send_message(now, source, OriginList(origins), TrafficClass.CATCH_UP)
+                self._send_message(now, source, self._list_origins(tiles), TrafficClass.CATCH_UP)
             case ChunkRequest(tile, offset):
                 record = self._read_record(tile)
                 chunk = Chunk(tile, offset, len(record), record[offset : offset + _CHUNK_BYTES])
@@ -97,6 +97,17 @@ class CheckpointCopy:
             request = ChunkRequest(next(iter(self.missing_tiles)), len(self._buffer))
             self._send_message(now, self._peer, request, TrafficClass.CONTROL)
             self._retries.record_attempt(now, self._peer)
+
+    def _list_origins(self, tiles: Iterable[int]) -> OriginList:
+        origins, size_bytes = [], 0
+        for checkpoint in filter(None, map(self.file.read_tile, tiles)):
+            self._charge_operations(_READ_OPERATIONS_PER_BYTE * len(checkpoint.snapshot))
+            origins.append(checkpoint.origin)
+            if (
+                size_bytes := size_bytes + len(msgspec.msgpack.encode(origins[-1]))
+            ) >= _CHUNK_BYTES:
+                break
+        return OriginList(tuple(origins))
 
     def _handle_chunk(self, now: float, source: int, chunk: Chunk) -> None:
         if (chunk.tile, chunk.offset) != (next(iter(self.missing_tiles), None), len(self._buffer)):

@@ -3,20 +3,25 @@
 import functools
 from collections import defaultdict
 from collections.abc import Iterator
-from typing import NamedTuple
+from typing import Final, NamedTuple
+
+from msgspec.structs import replace
 
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.hardware import FileOpener
 from tilemesh.protocol.messages import Restored, Submit
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.store import Archive
-from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
+from tilemesh.replication.checkpoint.records import Origin, Prefix, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.restore.tile_replay import TileReplay
 from tilemesh.replication.storage.tile_records import create_snapshot
+
+_MAX_RESTORED_COUNT: Final = 800
+"""Of one tile, so that its origin fits in a message."""
 
 
 class RebuiltTile(NamedTuple):
@@ -38,7 +43,8 @@ class _Step(NamedTuple):
     """Valid until the next step."""
     version: int
     state: TileState
-    first_epoch: int
+    command_count: int
+    is_from_earlier_sortie: bool
 
 
 class SiteHistory:
@@ -56,30 +62,45 @@ class SiteHistory:
         for sortie in reversed(range(self._plan.sortie.number)):
             if (checkpoint := self._read_start(sortie, tile)) is None:
                 continue
-            digests, last_step = {checkpoint.origin.digest}, None
-            for last_step in self._replay_sortie(sortie, checkpoint):
-                digests.add(last_step.state.digest)
-            if last_step:
-                origin = Origin(tile, sortie, last_step.version, last_step.state.digest)
-                snapshot = create_snapshot(last_step.state.to_bytes()).snapshot
-                checkpoint = TileCheckpoint(origin, snapshot)
+            earlier = checkpoint.origin
+            digests, restored_ids, step = {earlier.digest}, list(earlier.restored_ids), None
+            for step in self._replay_sortie(sortie, checkpoint):
+                digests.add(step.state.digest)
+                if step.is_from_earlier_sortie:
+                    restored_ids.append(step.submit.delta_id)
+            if step:
+                origin = Origin(tile, sortie, step.version, step.state.digest, None)
+                if earlier.prefixes is not None and len(restored_ids) <= _MAX_RESTORED_COUNT:
+                    prefixes = *earlier.prefixes, Prefix(sortie, step.command_count, origin.digest)
+                    origin = replace(origin, prefixes=prefixes, restored_ids=tuple(restored_ids))
+                checkpoint = TileCheckpoint(origin, create_snapshot(step.state.to_bytes()).snapshot)
             return RebuiltTile(checkpoint, digests)
         return RebuiltTile(TileCheckpoint(Origin(tile)), set())
 
     def list_missing_deltas(self, origin: Origin) -> list[Restored] | None:
-        """Return the archived deltas that `origin` lacks; None if its branch is not known here."""
-        deltas = []
-        for sortie in range(origin.sortie, self._plan.sortie.number):
-            checkpoint = self._read_start(sortie, origin.tile)
+        """Return the archived deltas that `origin` lacks; None if it may be of another branch.
+
+        A sortie that `origin` has skipped may have restored what `origin` has from elsewhere, so
+        only its own deltas count.
+        """
+        if origin.prefixes is None:
+            return None
+        deltas, included_ids = [], set(origin.restored_ids)
+        prefixes = {prefix.sortie: prefix for prefix in origin.prefixes}
+        for sortie in range(self._plan.sortie.number):
+            log, prefix = self._get_logs(sortie).get(origin.tile), prefixes.get(sortie)
+            included_count = prefix.command_count if prefix else 0
+            if not log or all(s.delta_id in included_ids for _, s in log.commands[included_count:]):
+                continue
+            checkpoint, is_same_branch = self._read_start(sortie, origin.tile), prefix is None
             for step in self._replay_sortie(sortie, checkpoint) if checkpoint else ():
-                surplus_count = remove_epoch(step.version) - remove_epoch(origin.version)
-                if sortie == origin.sortie:
-                    if surplus_count == 0 and step.state.digest != origin.digest:
-                        return None
-                    is_missing = surplus_count > 0
-                else:  # `origin` may include what this sortie has restored from an earlier one.
-                    is_missing = get_epoch(step.submit.base_version) >= step.first_epoch
-                if is_missing:
+                if prefix and step.command_count <= included_count:
+                    is_same_branch = step.state.digest == prefix.digest
+                elif not is_same_branch:
+                    return None
+                elif step.submit.delta_id not in included_ids and (
+                    prefix or not step.is_from_earlier_sortie
+                ):
                     deltas.append(step.replay.attach_base(step.submit))
         return deltas
 
@@ -96,12 +117,12 @@ class SiteHistory:
             return
         replay = TileReplay(self._model, self._plan.max_base_age, {0, *log.epochs})
         replay.load_checkpoint(log.epochs[0], start.load_state())
-        for epoch, submit in log.commands:
+        for command_count, (epoch, submit) in enumerate(log.commands, 1):
             if replay.apply_command(epoch, submit):
                 version = replay.get_version(tile)
-                yield _Step(
-                    submit, replay, version, replay.load_state(tile, version), log.epochs[0]
-                )
+                state = replay.load_state(tile, version)
+                is_earlier = get_epoch(submit.base_version) < log.epochs[0]
+                yield _Step(submit, replay, version, state, command_count, is_earlier)
 
     def _read_logs(self, sortie: int) -> dict[int, _TileLog]:
         logs: dict[int, _TileLog] = {}

@@ -7,19 +7,34 @@ from typing import Annotated, Final
 import msgspec
 
 from tilemesh.model.field.tile_state import TileState
-from tilemesh.protocol.messages import Message, Payload, Unsigned
+from tilemesh.protocol.messages import DeltaId, Message, Payload, Unsigned
 from tilemesh.replication.storage import tile_records
 
 MAX_QUERY_TILE_COUNT: Final = 32
 
 
+class Prefix(msgspec.Struct, frozen=True, array_like=True):
+    """The first commands of a tile in one sortie's log, and the digest of the state after them."""
+
+    sortie: Unsigned
+    command_count: Unsigned
+    digest: Unsigned
+
+
 class Origin(msgspec.Struct, frozen=True, array_like=True):
-    """The version of an earlier sortie that a tile continues from; 0 for an unmapped tile."""
+    """The version of an earlier sortie that a tile continues from; 0 for an unmapped tile.
+
+    The state includes a delta if and only if that is in one of `prefixes` or of `restored_ids`.
+    """
 
     tile: Unsigned
     sortie: Unsigned = 0
     version: Unsigned = 0
     digest: Unsigned = 0
+    prefixes: tuple[Prefix, ...] | None = ()
+    """None once they or `restored_ids` would exceed a message."""
+    restored_ids: tuple[DeltaId, ...] = ()
+    """The deltas that a sortie has restored from an earlier one."""
 
 
 class TileCheckpoint(msgspec.Struct, frozen=True, array_like=True):
@@ -44,7 +59,7 @@ class OriginQuery(Message, frozen=True, tag=182):
 
 
 class OriginList(Message, frozen=True, tag=183):
-    """Those of the query's tiles that the sender has."""
+    """The first of the query's tiles that the sender has."""
 
     origins: Annotated[tuple[Origin, ...], msgspec.Meta(max_length=MAX_QUERY_TILE_COUNT)]
 
