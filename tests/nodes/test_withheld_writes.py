@@ -33,6 +33,11 @@ def list_withheld_ids(swarm):
     return {str(outcome.delta_id) for outcome in outcomes if outcome.status == Status.WITHHELD}
 
 
+def list_archived_ids(swarm):
+    logs = (tree.list_logs()[0] for tree in swarm.get_node(0)._archiver._archive.trees.values())
+    return {str(entry.command.delta_id) for log in logs for entry in log.entries if entry.command}
+
+
 def test_tablet_gets_all_evidence_while_scouts_keep_it_and_rarely_ask(start_swarm, floors):
     swarm = start_swarm(*SWARM, "drain_s=400")
     swarm.run_for(180)
@@ -75,16 +80,26 @@ def test_copies_that_cannot_spread_are_acknowledged_once_the_tablet_has_archived
     swarm.drain()
     acknowledged_ids = {ack["delta"] for ack in swarm.read_history("ack")}
     assert acknowledged_ids == {submit["delta"] for submit in swarm.read_history("submit")}
-    logs = (
-        tree.list_logs()[0]
-        for tree in swarm.get_node(0)._archiver._archive.trees.values()
-        if tree.end.index
-    )
-    assert acknowledged_ids <= {
-        str(e.command.delta_id) for log in logs for e in log.entries if e.command
-    }
+    assert acknowledged_ids <= list_archived_ids(swarm)
     assert not swarm.get_node(0)._store.status.withheld_shards
     assert audit_run(swarm.mission.directory.path).violations == []
+
+
+def test_wiped_tablet_archives_idle_shards_again_after_a_change_of_leader(start_swarm, monkeypatch):
+    """Until then, one collapse would take every copy of their acknowledged deltas."""
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: [0])
+    swarm = start_swarm(*SWARM, "drain_s=400")
+    swarm.drain()
+    swarm.simulator.control._is_drained = lambda now: False
+    for node_id in swarm.replica_ids:
+        swarm.restart_node(node_id)
+    swarm.run_for(30)
+    swarm.mission.get_database_path(0).with_suffix(".archive").unlink()
+    swarm.restart_node(0, wipes_disk=True)
+    swarm.run_for(60)
+    acknowledged_ids = {ack["delta"] for ack in swarm.read_history("ack")}
+    assert len(acknowledged_ids) > 20
+    assert acknowledged_ids <= list_archived_ids(swarm)
 
 
 def lose_withheld_deltas(swarm, floors):

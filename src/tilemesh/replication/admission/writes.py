@@ -88,6 +88,7 @@ class WriteServer:
         self._unanswered: list[tuple[int, ReadRequest]] = []
         self._queued_bases: list[tuple[int, ReadRequest]] = []
         self.congestion_end_s = -math.inf
+        self._has_checked_spread = False
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
         )
@@ -119,10 +120,23 @@ class WriteServer:
 
     def check_spread(self, now: float) -> bool:
         """Return whether deltas may be acknowledged, and set `leader.withheld_at` by that."""
-        leader = self.leader
+        leader, self._has_checked_spread = self.leader, True
         may_acknowledge = is_spread(self._context.plan, leader.list_copy_floors())
         leader.withheld_at = math.inf if may_acknowledge else min(leader.withheld_at, now)
         return may_acknowledge
+
+    def poll_spread(self, now: float) -> None:
+        """A new leader checks once without a request, if it has inherited any delta.
+
+        A tablet's archive may be all that protects those, and a wiped tablet fetches it again only
+        while the shard reports that it withholds.
+        """
+        leader = self.leader
+        has_unchecked_deltas = not self._has_checked_spread and self._log.record.outcome_count > 0
+        if leader.withheld_at < math.inf or (
+            has_unchecked_deltas and leader.is_stored(leader.first_index)
+        ):
+            self.check_spread(now)
 
     def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
         outcome = self._machine.get_final_outcome(delta)

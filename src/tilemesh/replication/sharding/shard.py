@@ -236,8 +236,7 @@ class Shard:
             for tablet_id in self._context.plan.tablet_ids:
                 self._context.send_message(tablet_id, report, key=("copy", self.log.group))
         if writes := self._get_current_write_server():
-            if self.is_withholding:
-                writes.check_spread(now)
+            writes.poll_spread(now)
             writes.hand_over_if_flash_is_low(now)
             self._context.counters["expired_grants"] += writes.grants.expire_writers(now)
 
