@@ -12,7 +12,7 @@ from collections import Counter
 from pathlib import Path
 
 from testbed.independent.observations import load_observations
-from testbed.independent.violations import CHECKS, find_violations
+from testbed.independent.violations import find_violations, select_checks
 
 PRINTED_VIOLATIONS_PER_CHECK = 5
 
@@ -42,12 +42,13 @@ def main(arguments=None):
         for message in messages[:PRINTED_VIOLATIONS_PER_CHECK]:
             print(f"  {message}")
     print(f"Records: {count_records(observations)}")
-    if observations.settled_s <= 0:
+    is_too_short = not observations.sorties and observations.settled_s <= 0
+    if is_too_short:
         print("Progress was not checked: the run did not drain, and had no 120 s without a fault")
-    print(f"{len(violations)} of {len(CHECKS)} checks failed")
+    print(f"{len(violations)} of {len(select_checks(observations))} checks failed")
     if violations:
         return 1
-    return 3 if observations.settled_s <= 0 else 0
+    return 3 if is_too_short else 0
 
 
 if __name__ == "__main__":

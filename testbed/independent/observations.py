@@ -16,6 +16,7 @@ from functools import cached_property
 from pathlib import Path
 
 from testbed.independent import stored_logs
+from testbed.independent.sorties import Sortie, read_sorties
 from testbed.independent.stored_logs import EPOCH_STRIDE, get_delta_count, get_epoch
 
 TILEMESH_EXECUTABLE = Path(sys.executable).with_name("tilemesh")
@@ -41,6 +42,11 @@ class Observations:
     run_directory: Path | None = None
     can_spread: bool = True
     """False if the surviving replicas have ended on floors that one collapse would take."""
+    sorties: list[Sortie] = field(default_factory=list)
+    """Empty without `swarm.radio_time_s`."""
+    tablet_names: tuple[str, ...] = ("tablet",)
+    stalled_tiles: frozenset[int] = frozenset()
+    """Those of shards that the caller knows to lack a quorum. Only they need no progress."""
 
     def select_events(self, *events):
         return [record for record in self.history if record["event"] in events]
@@ -277,6 +283,8 @@ def load_observations(run_directory):
     ]
     log, replay_error = run_replay(run_directory)
     telemetry_paths = list(run_directory.glob("telemetry/replica-*.jsonl"))
+    has_radio_time = scenario["swarm"].get("radio_time_s")
+    tablet_count = len(scenario.get("tablets", ()))
     return Observations(
         history=history,
         log=log,
@@ -290,4 +298,6 @@ def load_observations(run_directory):
         memberships=[item for path in telemetry_paths for item in read_memberships(path)],
         run_directory=run_directory,
         can_spread=run["end_reason"] == "drained" or check_spread(run_directory, run["faults"]),
+        sorties=read_sorties(run_directory, history) if has_radio_time else [],
+        tablet_names=("tablet", *(f"tablet-{n}" for n in range(1, tablet_count + 1))),
     )

@@ -15,6 +15,7 @@ def select_due_records(observations, event):
         record
         for record in observations.select_events(event)
         if record["t"] < observations.settled_s
+        and record["tile"] not in observations.stalled_tiles
         and (
             observations.is_drained
             or observations.submissions.get(record["delta"], {}).get("sample_count")
@@ -54,7 +55,7 @@ def check_reads_resume(observations):
     first_times_s, last_reads = {}, {}
     for read in observations.select_events("read"):
         key = read["node"], read["boot"], read["tile"]
-        if read["status"] == "ok":
+        if read["status"] == "ok" or read["tile"] in observations.stalled_tiles:
             first_times_s.pop(key, None)
         elif read["t"] <= observations.settled_s + PROGRESS_TIMEOUT_S:
             first_times_s.setdefault(key, read["t"])

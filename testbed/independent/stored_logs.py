@@ -52,10 +52,10 @@ def read_original_versions(path, delta):
     prefix = _RESTORED_DELTA_HEADER + encode_delta_id(delta)
     for *_, record in read_delta_rows(path, delta):
         if fields := record.partition(prefix)[2]:
-            yield next(islice(_iterate_fields(fields), 7, None))
+            yield next(islice(iterate_fields(fields), 7, None))
 
 
-def _iterate_fields(data):
+def iterate_fields(data):
     """Yield the unsigned integers of MessagePack `data`, and the length of each byte string."""
     stream = io.BytesIO(data)
     while marker := stream.read(1):

@@ -118,6 +118,17 @@ def test_stall_shows_in_a_run_that_never_drains_unless_faults_never_pause(name, 
     assert run.find_violations() == {}
 
 
+@pytest.mark.parametrize(("name", "plant_stall"), STALLS, ids=[name for name, _ in STALLS])
+@pytest.mark.parametrize("stalled_tile", [TILE, TILE + 1])
+def test_a_shard_without_a_quorum_excuses_only_its_own_tiles(name, plant_stall, stalled_tile):
+    run = Example()
+    run.time_out()
+    plant_stall(run)
+    observations = run.create_observations()
+    observations.stalled_tiles = frozenset([stalled_tile])
+    assert (f"check_{name}" in find_violations(observations)) == (stalled_tile != TILE)
+
+
 def test_every_check_has_a_defect_and_a_promise():
     assert {f"check_{name}" for name, _ in DEFECTS} == set(CHECKS)
     promises = Path(__file__).with_name("promises.md").read_text()

@@ -99,3 +99,31 @@ def test_forged_reports_of_every_outcome_drop_no_message(radio):
         testbed.run_for(0.2)
     testbed.run_for(30)
     assert set(list_payloads(testbed, 0)) == set(payloads)
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_expendable_messages_cost_no_other_among_forged_and_replayed_frames(radio, seed):
+    """A forged acknowledgement destroys a frame. Half of those arrive later, as do duplicates."""
+    testbed, generator = create_pair(seed=seed, **radio), random.Random(seed)
+
+    def choose_outcome(send):
+        for _ in range(generator.choice([0, 1, 2])):
+            at_s = testbed.now + generator.uniform(0.05, 3)
+            testbed.schedule(at_s, testbed.inject_frame, send.recipient, send.frame)
+        return SendOutcome.DELIVERED if generator.random() < 0.15 else None
+
+    testbed.run_for(10)
+    idle_bytes, payloads = testbed.get_mesh(1).get_memory_bytes(), {False: [], True: []}
+    forge_reports(testbed, 1, choose_outcome)
+    for _ in range(200):
+        is_expendable = generator.random() < 0.5
+        payload = generator.randbytes(generator.choice([12, 60, 600]))
+        if testbed.send(1, 0, payload, TrafficClass.CONTROL, is_expendable=is_expendable):
+            payloads[is_expendable].append(payload)
+        testbed.run_for(generator.choice([0, 0.2, 1]))
+    testbed.run_for(40)
+    delivered = list_payloads(testbed, 0)
+    assert len(payloads[False]) > 50
+    assert set(payloads[False]) <= set(delivered) <= {*payloads[False], *payloads[True]}
+    assert len(delivered) == len(set(delivered))
+    assert testbed.get_mesh(1).get_memory_bytes() == idle_bytes

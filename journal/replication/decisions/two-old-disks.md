@@ -16,7 +16,7 @@ those with a lost disk, and any two suspects. One lost disk stands for one of th
 
 ## Proof
 
-Let at most two replicas have an old or empty disk, both of them named after launch. Let a candidate win under configuration C, and let an in-sync member H
+Let at most two disks be old or empty, a tablet's empty one included, and let the old ones be of replicas that were named after launch. Let a candidate win under configuration C, and let an in-sync member H
 still hold a committed entry.
 
 1. Suppose that the entry was committed under a configuration after C. The first such configuration needed a majority M of C, whose nodes had stored it.
