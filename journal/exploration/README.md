@@ -12,6 +12,8 @@ Where the drones fly.
 | [far-readings](decisions/far-readings.md) | Fly through a run of zeros only up to its nearer end, but do not look there again |
 | [contact-search](decisions/contact-search.md) | Regain contact along the flown path, and land there as a relay |
 | [region-tasks](decisions/region-tasks.md) | Let the tablet assign parts of a region to single scouts |
+| [passages](decisions/passages.md) | Share boxes of free space through the slabs, and fly through them unseen |
+| [sweep](decisions/sweep.md) | Cover open floors first, by swaths that scouts broadcast |
 | [exploration-speed](decisions/exploration-speed.md) | What bounds the time to explore, and how little gossip it needs |
 
 ## Bugs
@@ -25,4 +27,5 @@ Where the drones fly.
 | [groups-apart-behind-a-marginal-link](bugs/groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
 | [idle-after-outage](bugs/idle-after-outage.md) | After an outage, scouts stayed idle beside an unfinished map, and groups stayed cut off |
 | [restart-beside-a-wall](bugs/restart-beside-a-wall.md) | A scout that restarted in flight flew into surface beside it |
+| [replicas-hit-or-missed-a-floor](bugs/replicas-hit-or-missed-a-floor.md) | Replicas hit a slab, or landed below their floor |
 | [replicas-stayed-at-the-entrance](bugs/replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |
