@@ -12,6 +12,7 @@ from testbed.faults.field_cases import FieldLayout
 from testbed.faults.verdict import check_case
 from testbed.localization.flights import fly_scouts
 from testbed.localization.planned_flights import is_ever_lost, list_lost_planned_scouts
+from testbed.localization.pose_steps import list_flights
 from testbed.sample_data import get_sample_path
 from tilemesh.api import load_scenario
 from tilemesh.localization.localizer import Localizer
@@ -84,3 +85,10 @@ def test_passing_object_does_not_make_a_scout_discard_its_samples(object_indices
             depth[16:32, 24:40] = np.minimum(depth[16:32, 24:40], 0.8)
         localizer.correct_frame(t, replace(frame, depth=depth))
         assert localizer.may_be_false_alarm or not localizer.is_lost
+
+
+def test_bars_of_a_railing_are_no_wrong_motion(tmp_path):
+    sensor = "sensor.attitude_noise_deg=0.5", "sensor.dropout=0.05", "sensor.outliers=0.005"
+    world = build_world(SITES["railing"](1).load_scenario(tmp_path, *sensor, "seed=1"))
+    for flight in list_flights(world, 20):
+        assert not is_ever_lost(world, (row[:2] for row in flight))

@@ -8,6 +8,7 @@ from unittest import mock
 import msgspec
 import pytest
 
+from testbed.localization.flights import FULL_SENSOR
 from testbed.missions.incidents import (
     SORTIE_OVERRIDES,
     list_acknowledgement_times,
@@ -180,3 +181,18 @@ def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
     directory = RunDirectory(tmp_path)
     assert read_last_status(directory, "tablet-1")["archive"]["is_complete"]
     assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
+
+
+def test_scouts_correct_a_placement_error_before_they_write(tmp_path):
+    sortie = {**list_sorties([7200], [1])[0], "placement_error_m": 0.5, "placement_error_deg": 5}
+    keys = {"duration_s": 7260, "tablets": KEYS["tablets"], "sorties": [sortie]}
+    directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, *FULL_SENSOR, **keys)
+    plan = directory.read_plan().list_sorties()[1]
+    for name in plan.list_names(plan.scout_ids):
+        records = [r for r in directory.read_telemetry(name) if r.status.get("pose")]
+        unverified_s = max(r.t for r in records if not r.status["pose"]["shift_count"])
+        assert unverified_s < records[0].t + 30
+        assert not [r for r in records if r.t <= unverified_s and r.status["pose"]["is_verified"]]
+        writes = [r for r in directory.read_history(name) if r["event"] == "submit"]
+        assert all(r["t"] > unverified_s for r in writes)
+    assert evaluate_mission(tmp_path).report.precision_min > 0.98

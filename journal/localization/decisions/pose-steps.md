@@ -25,9 +25,11 @@ rebar, a corridor, and sensors down to 16 x 12. Each cell counts the errors, of 
 | Before | 42 | 54 | 252 | 185 | 3 |
 | The wall check, first version | 18 | 28 | 95 | 71 | 6 |
 | With the predictor, and the two fixes below | 0 | 2 | 75 | 33 | 3 |
+| With 16 frames instead of 18, a threshold of 0.35 m, and no bars in the motion check (of 305) | 0 | 6 | 95 | 63 | 1 |
 
-The first two rows count any alarm as noticed, and the third only a scout that ends unverified or right. The three false alarms are the
-motion check's, two at railings. Sound flights were unverified in 6 frames.
+The first two rows count any alarm as noticed, and the others only a scout that ends unverified or right. The same flights guided the design.
+Two of the three false alarms were the motion check's at railings, whose bars fall between the rays of another frame. It now omits upright bars.
+Omitting thin level surface too made a slab's edge raise an alarm with 16 x 12 pixels. Sound flights were unverified in 4 frames.
 
 - **Surfels at an edge** gave false alarms: from 0.3 m a block is 4 cm wide, and another pose's jitter moves it onto the wall behind. A surfel now needs
   0.12 m of wall on both sides.
@@ -46,4 +48,5 @@ nothing is left to differ. That holds for a slow slide, and under an autopilot f
 `unconstrained_azimuth_deg`, and the tile's card as its unconstrained axis.
 
 A turn without a jump is decidable only from a wall that is seen before and after it: walls that differ in azimuth may be a bent building.
-Untried: treating such a difference as a suspicion, like a suspected jump.
+Treating such a difference as a suspicion is `experiments/suspected_turns.patch`. With three frames on each side it left 76 of the 95 turns unnoticed, and
+suspected one sound flight. With two it left about 60% as many, but sound scouts were unverified in up to a quarter of their frames, probably because of parked cars. It was not kept.

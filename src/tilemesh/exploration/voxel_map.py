@@ -250,7 +250,7 @@ def _mark_free(
                     abs(right) - 2 > (forward + 1) * slope_x
                     or abs(down) - 2 > (forward + 1) * slope_y
                     or right**2 + down**2 + forward**2 > (max_range + 1.5) ** 2
-                    or window[slot, FREE] == -1
+                    or window[slot, FREE] & window[slot, CROSSED] == -1
                 ):
                     continue
                 for bit in range(64):  # Free of branches and in single precision, to vectorize.

@@ -56,6 +56,9 @@ _MAX_OUTLIER_COUNT: Final = 2
 """Of the conflicts between two frames."""
 _CONFLICT_DECAY: Final = 0.9
 """Per frame, so that outliers do not add up over a series of unverified steps."""
+_MAX_THIN_WIDTH_M, _THIN_DEPTH_RATIO = 0.08, 1.25
+_MAX_THIN_PIXEL_M: Final = 0.2
+"""A wider pixel does not tell a bar from a column."""
 _MIN_GAIN_COUNT: Final = 6
 _STEPS_M: Final = np.linspace(-0.75, 0.75, 11)
 _CANDIDATES: Final = np.array(
@@ -176,7 +179,7 @@ class MotionCheck:
         record, step = records[0], math.ceil(math.sqrt(depth.size / _THUMBNAIL_PIXEL_COUNT))
         record["camera"], record["total_jump"] = frame.position - self._total_jump, self._total_jump
         record["unprojection"], record["shape"] = unprojection, depth.shape
-        _sample_depths(depth, record["grid_depths"])
+        _sample_depths(depth, focal_length, record["grid_depths"])
         thumbnail, shift = _pool_depths(depth, step), (1 - step) / (2 * step)
         if min(depth.shape) >= _GRID_SIZE:  # Sparser rays give false conflicts.
             record["thumbnail"][: thumbnail.size] = np.rint(thumbnail.ravel() / _DEPTH_UNIT_M)
@@ -257,10 +260,26 @@ def _locate_grid_pixel(index: int, height: int, width: int) -> tuple[int, int]:
 
 
 @compile_kernel
-def _sample_depths(depth: Floats, grid_depths: NDArray[np.uint16]) -> None:
+def _is_thin(depths: Floats, column: int, focal_length: float) -> bool:
+    """Return whether a reading of a row has farther ones on both sides, within a bar's width."""
+    reach = 1 + int(min(focal_length * _MAX_THIN_WIDTH_M / depths[column], len(depths)))
+    has_left = has_right = False
+    for other in range(max(column - reach, 0), min(column + reach + 1, len(depths))):
+        is_farther = depths[other] > _THIN_DEPTH_RATIO * depths[column]
+        has_left |= is_farther and other < column
+        has_right |= is_farther and other > column
+    return bool(has_left and has_right)
+
+
+@compile_kernel
+def _sample_depths(depth: Floats, focal_length: float, grid_depths: NDArray[np.uint16]) -> None:
+    """Omit upright bars, which fall between the rays of another frame."""
     for index in range(_GRID_SIZE**2):
-        depth_m = depth[_locate_grid_pixel(index, depth.shape[0], depth.shape[1])]
-        grid_depths[index] = round(depth_m / _DEPTH_UNIT_M) if 0 < depth_m < _MAX_DEPTH_M else 0
+        row, column = _locate_grid_pixel(index, depth.shape[0], depth.shape[1])
+        is_valid = 0 < depth[row, column] < _MAX_DEPTH_M
+        if is_valid and depth[row, column] < _MAX_THIN_PIXEL_M * focal_length:
+            is_valid = not _is_thin(depth[row], column, focal_length)
+        grid_depths[index] = round(depth[row, column] / _DEPTH_UNIT_M) if is_valid else 0
 
 
 @compile_kernel

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from tilemesh.exploration.arrays import Index, Mask
 from tilemesh.exploration.blocks import (
     BLOCK_COUNT,
+    CROSSED,
     FREE,
     OCCUPIED,
     count_bits,
@@ -66,7 +67,9 @@ def record_blocks(flags: Bytes, shape: Index, window: Integers, point: Vector) -
                     continue
                 operation_count += _UNSEEN_BLOCK_OPERATIONS
                 frontier_count = count_bits(find_frontier_voxels(window, x, y, z))
-                known_count = count_bits(window[slot, FREE]) + _SURFACE_VOXEL_WEIGHT * surface_count
+                known_count = (
+                    count_bits(window[slot, CROSSED]) + _SURFACE_VOXEL_WEIGHT * surface_count
+                )
                 if frontier_count >= _MIN_FRONTIER_VOXELS and not flags[cell] & TOUCHED:
                     flags[cell] |= TOUCHED
                     _mark_opening(flags, shape, cell, point)
