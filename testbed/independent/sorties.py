@@ -11,8 +11,8 @@ from testbed.independent.stored_logs import iterate_fields
 
 _SLOT = struct.Struct("<II")
 _DIGEST_BYTES = _CHECKSUM_BYTES = 4
-_ORIGIN_HEADER = b"\x92\x94"
-"""MessagePack for an array of two, whose first item is an array of four."""
+_ARRAY_HEADER_BYTES = 2
+"""MessagePack's markers of the record's array, and of the origin's, which is its first item."""
 
 
 class Origin(NamedTuple):
@@ -38,8 +38,8 @@ def read_origins(path, identity):
         offset, size = _SLOT.unpack_from(data, _DIGEST_BYTES + tile * _SLOT.size)
         body = data[offset + _CHECKSUM_BYTES : offset + size]
         checksum = zlib.crc32(f"{identity} {tile}".encode() + body).to_bytes(4, "little")
-        if size and data.startswith(checksum + _ORIGIN_HEADER, offset):
-            _, sortie, version, digest = islice(iterate_fields(body[len(_ORIGIN_HEADER) :]), 4)
+        if size and data.startswith(checksum, offset):
+            _, sortie, version, digest = islice(iterate_fields(body[_ARRAY_HEADER_BYTES:]), 4)
             yield tile, Origin(sortie, version, f"{digest:08x}")
             end = min(end, offset)
         tile += 1

@@ -53,11 +53,7 @@ class ArchiveServer:
 
     def has_entry(self, index: int) -> bool:
         """Return whether a tablet has synced this log up to `index`."""
-        log = self._log
-        return any(
-            index <= end.index <= log.last_index and log.get_term(end.index) == end.term
-            for end in self._archived_ends.values()
-        )
+        return any(index <= end_index for end_index in self._get_archived_indices().values())
 
     def awaits_archive(self, now: float, index: int) -> bool:
         """Return whether an outage of the tablets could outlast the radios, and lose the entry."""
@@ -86,10 +82,18 @@ class ArchiveServer:
             reply = replace(reply, is_leader=False)  # Until then, the tablet asks others too.
         self._send_reply(tablet_id, request, reply)
 
+    def _get_archived_indices(self) -> dict[int, int]:
+        """By tablet. An end counts as 0 once a later leader has replaced its uncommitted entry."""
+        ends = self._archived_ends.items()
+        return {tablet_id: end.index if self._has_position(end) else 0 for tablet_id, end in ends}
+
+    def _has_position(self, position: LogPosition) -> bool:
+        log = self._log
+        return position.index <= log.last_index and log.get_term(position.index) == position.term
+
     def _find_archived_index(self) -> int:
         """Prefer the tablets in contact. If none is, the backlog grows until the writes stop."""
-        indices = {tablet_id: end.index for tablet_id, end in self._archived_ends.items()}
-        get_cost = self._context.mesh.estimate_cost
+        indices, get_cost = self._get_archived_indices(), self._context.mesh.estimate_cost
         connected = sorted((i for n, i in indices.items() if get_cost(n) < math.inf), reverse=True)
         return min(connected[:COPY_COUNT], default=max(indices.values(), default=0))
 
@@ -97,7 +101,7 @@ class ArchiveServer:
         """Return None if the tablet is ahead. After a recovery, it gets the whole log again."""
         log = self._log
         for position in request.end, request.committed_end:
-            if position.index <= log.last_index and log.get_term(position.index) == position.term:
+            if self._has_position(position):
                 return position
         is_superseded = get_term_epoch(request.committed_end.term) < get_term_epoch(log.end[0])
         return LOG_START if is_superseded else None
