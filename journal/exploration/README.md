@@ -8,6 +8,7 @@ Where the drones fly.
 |---|---|
 | [exploration](decisions/exploration.md) | Fly only through voxels seen to be free, choose views by ray casting, and share 16 bits per sector |
 | [interiors](decisions/interiors.md) | Tell indoors from outdoors, and explore the interior first |
+| [cell-frontiers](decisions/cell-frontiers.md) | Among rooms, share a graph of 0.8 m cells, fly to its frontiers, and relay from corners |
 | [thin-obstacles](decisions/thin-obstacles.md) | Keep the returns of bars and cables, and look ahead near them |
 | [far-readings](decisions/far-readings.md) | Fly through a run of zeros only up to its nearer end, but do not look there again |
 | [contact-search](decisions/contact-search.md) | Regain contact along the flown path, and land there as a relay |
@@ -26,6 +27,7 @@ Where the drones fly.
 | [grounded-replicas-never-launched](bugs/grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [groups-apart-behind-a-marginal-link](bugs/groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
 | [idle-after-outage](bugs/idle-after-outage.md) | After an outage, scouts stayed idle beside an unfinished map, and groups stayed cut off |
+| [narrow-way-had-no-frontier](bugs/narrow-way-had-no-frontier.md) | Rooms behind narrow doors and stairs stayed unseen |
 | [restart-beside-a-wall](bugs/restart-beside-a-wall.md) | A scout that restarted in flight flew into surface beside it |
 | [replicas-hit-or-missed-a-floor](bugs/replicas-hit-or-missed-a-floor.md) | Replicas hit a slab, or landed below their floor |
 | [replicas-stayed-at-the-entrance](bugs/replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |

@@ -1,5 +1,8 @@
 """Swarms leave no room unseen. A time limit is twice the planned flight and 20 s."""
 
+import random
+import tracemalloc
+
 import numpy as np
 import pytest
 
@@ -7,10 +10,18 @@ from testbed.exploration.buildings import SITES, Site
 from testbed.exploration.coverage import Coverage
 from testbed.exploration.flights import fly_until
 from testbed.exploration.swarm import Swarm
-from testbed.exploration.worlds import create_world
+from testbed.exploration.worlds import create_plan, create_world
 from tilemesh.exploration.frontiers.cells import EDGE
 from tilemesh.exploration.frontiers.router import CellRouter
+from tilemesh.exploration.navigator import Navigator
+from tilemesh.exploration.pilot import estimate_pilot_bytes
+from tilemesh.exploration.sector_table import SectorTable
+from tilemesh.exploration.trail import TRAIL_BYTES
+from tilemesh.exploration.warm_up import load_exploration_kernels
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.model.kernel import ignore_operations
+from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.world import build_world
 
 
@@ -73,3 +84,34 @@ def test_garage_gets_no_cell_map():
     swarm = Swarm(create_world("building.width_m=24", "building.depth_m=24", "swarm.drones=12"))
     fly_until(swarm, lambda: swarm.t >= 40, timeout_s=40)
     assert not list_cell_maps(swarm)
+
+
+@pytest.mark.parametrize("yaw_deg", [10, 40, 75])
+def test_door_at_the_end_of_a_narrow_corridor_is_found(tmp_path, yaw_deg):
+    site = Site(4, entrance=(0.8, 0.8, 1.25), yaw_deg=yaw_deg)
+    site.add_shell(11, 5, [0])
+    site.add_wall((0, 11), 1.6, 0)
+    site.cut_box((9.6, 10.4), (1.5, 1.7), (0, 2.05))
+    assert Coverage(create_swarm(site, tmp_path)).fly_until_explored(timeout_s=70)
+
+
+def test_memory_is_within_its_account_with_the_largest_cell_map():
+    load_exploration_kernels()
+    plan = create_plan((15, 15, 4), 120, 24)
+    SectorTable(plan, ignore_operations)  # The first goals are computed before the launch.
+    images = np.full((48, 64), np.inf, np.float32), np.zeros((48, 64, 3), np.uint8)
+    tracemalloc.start()
+    table, held_bytes = SectorTable(plan, ignore_operations), 0
+    cells, generator = table.start_cells(), random.Random(1)
+    navigator = Navigator(26, plan, table, generator, ignore_operations, 0, plan.entrance, False)
+    for index in range(60):
+        pose = np.array([2 + index / 2, 2 + index / 2, 1.25]), compute_rotation(index * 1.5)
+        frame = SensorFrame(*images, *pose, (32, 32, 31.5, 23.5), 6)
+        navigator.handle_frame(300 + index / 2, frame)
+        cells.merge_update(0, cells.create_request(0, 0, cells.list_claimants(0))[0])
+        held_bytes = max(held_bytes, tracemalloc.get_traced_memory()[0])
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert len(cells.list_claimants(330)) == 1
+    assert held_bytes <= table.nbytes + cells.nbytes + TRAIL_BYTES + estimate_pilot_bytes(table)
+    assert peak_bytes - held_bytes <= WORKING_MEMORY_BYTES
