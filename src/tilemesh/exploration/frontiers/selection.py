@@ -72,6 +72,9 @@ class Weights(NamedTuple):
     """By the result of `classify_cell`."""
     outdoor_share: float = 1.0
     """Scales all of them but the first."""
+    minor_value: float = 0.0
+    minor_share: float = 0.15
+    """Scales the covered frontiers below `minor_value`: a near pocket can wait for a far room."""
     door_reach: float = math.inf
     """If finite, only `LOW_WALL` and the covered frontiers up to this cost have their value."""
     outdoor_exponent: float = 0.4
@@ -163,6 +166,7 @@ def select_frontier(
         max_value = max(max_value, value)
         if cover == COVERED:
             max_covered_value = max(max_covered_value, value)
+            value *= weights.minor_share if value < weights.minor_value else 1.0
         else:
             value *= weights.outdoor_share
         if cover != LOW_WALL and weights.door_reach < (

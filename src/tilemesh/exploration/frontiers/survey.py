@@ -42,6 +42,9 @@ _CLAIM_AGE_SHARE: Final = 0.3
 _CLAIM_TIE_S: Final = 3.0
 """The lead of the scout with the lower id. It exceeds the error of a claim that is some s old."""
 _MAJOR_VALUE: Final = 0.4
+_MAJOR_TIMEOUT_S: Final = 30.0
+"""A scout verifies floor only after this long without such a frontier: one may yet open up."""
+_MINOR_VALUE_SHARE: Final = 0.35
 _ROOM_VALUE: Final = 1.0
 _OUTDOOR_SHARE: Final = 0.07
 """While a covered frontier has `_ROOM_VALUE`, scouts follow each other there: it will branch."""
@@ -69,7 +72,7 @@ class FrontierSurvey(Survey):
         super().__init__(node_id, plan, table, generator, charge)
         self._own_cell = self._goal_cell = self._home_cell = -1
         self._uses_cells = self._is_mapping = False
-        self._has_open_rooms = True
+        self._max_covered_value, self._major_at = _ROOM_VALUE, self._start_s
         self._is_door_searcher = self._is_perimeter or plan.scout_ids.index(node_id) in (1, 15)
         """Whether it first follows the outer walls, to find other ways in."""
         self._is_perimeter &= not table.may_have_cells
@@ -163,12 +166,12 @@ class FrontierSurvey(Survey):
         if self._home_cell >= 0 and cells.flags[self._home_cell] & (TOUCHED | SURFACE):
             self._home_cell = -1
         is_at_start = now < self._launched_at + _DOOR_SEARCH_START_M / self._speed_m_s
-        weights = _WEIGHTS
+        weights = _WEIGHTS._replace(minor_value=_MINOR_VALUE_SHARE * self._max_covered_value)
         if self._is_door_searcher:
             weights = weights._replace(door_reach=0.0 if is_at_start else _DOOR_REACH)
         elif self._table.is_open_sided:
             weights = weights._replace(cover=_RUIN_COVER_WEIGHTS)
-        elif self._has_open_rooms:
+        elif self._max_covered_value >= _ROOM_VALUE:
             weights = weights._replace(outdoor_share=_OUTDOOR_SHARE)
         router.fill_costs()
         scout = self._describe_scout(now, cells, pilot)
@@ -177,8 +180,9 @@ class FrontierSurvey(Survey):
         if selection.max_value < _MAJOR_VALUE:
             self._give_up_near_goal(router, selection.goal)
         self._goal_cell, self.goal = selection.goal, None
-        self._has_major_goal = selection.max_value >= _MAJOR_VALUE
-        self._has_open_rooms = selection.max_covered_value >= _ROOM_VALUE
+        self._major_at = now if selection.max_value >= _MAJOR_VALUE else self._major_at
+        self._has_major_goal = now < self._major_at + _MAJOR_TIMEOUT_S
+        self._max_covered_value = selection.max_covered_value
         if selection.max_covered_value < _MAJOR_VALUE:
             self._unblock_cells(cells)
         if selection.goal < 0:
