@@ -98,6 +98,8 @@ class Weights(NamedTuple):
     home: float = 1.2
     """The cost per distance from the scout's first goal."""
     noise: float = 0.5
+    min_value_per_cost: float = 0.0005
+    """No scout crosses the building for a pocket."""
     min_value: float = 0.025
     """For a lesser frontier that is outdoors or claimed, a scout rather lands."""
 
@@ -163,6 +165,8 @@ def select_frontier(
             continue
         value = chance * weights.retry_chance**visited_count
         value *= weights.cover[cover] * _measure_value(flags, shape, cell, cover, weights)
+        if value < weights.min_value_per_cost * costs[viewpoint]:
+            continue
         max_value = max(max_value, value)
         if cover == COVERED:
             max_covered_value = max(max_covered_value, value)
