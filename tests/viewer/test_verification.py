@@ -90,6 +90,14 @@ def test_low_verdict_covers_only_a_stooped_person(height_m, is_verified):
     assert not is_verified or route.min_headroom_m == 1.5
 
 
+def test_headroom_over_uneven_floor_allows_for_a_beam_that_the_map_lacks():
+    building = BoxMap().verify_floor()
+    building.volume.verdicts[24, :, 0] = Verdict.UNEVEN
+    plan, route = building.compute_plan(0), building.find_route(PERSON, 0, 11, 3)
+    assert route.is_verified
+    assert 1.8 < max(plan.headroom_m[24].max(), route.min_headroom_m) < 2.7 - 0.4
+
+
 def test_no_route_is_verified_for_more_than_the_verified_height():
     route = BoxMap().verify_floor().find_route(replace(PERSON, height_m=2), 0, 11, 3)
     assert (route.reason, route.is_verified) == (None, False)

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.model.verification.columns import MAX_STEP_M
 from tilemesh.model.verification.layer import (
     STOOPED_HEADROOM_M,
     UPRIGHT_HEADROOM_M,
@@ -62,6 +63,8 @@ _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
 HEADROOM_ERROR_M: Final = 0.25
 """The model flattens low objects, and rounds both a floor and its ceiling."""
+UNEVEN_ERROR_M: Final = MAX_STEP_M - HEADROOM_ERROR_M
+"""Further, since the model can lack a narrow object of any height that `Verdict.UNEVEN` allows."""
 _NEIGHBORS: Final = np.ones((3, 3), bool)
 
 
@@ -325,6 +328,7 @@ def _limit_headroom(
     spaces[is_walkable & (headroom < _CRAWL_HEADROOM_M)] = Space.BLOCKED
     verified_m = np.where(verdicts == Verdict.LOW, STOOPED_HEADROOM_M, UPRIGHT_HEADROOM_M)
     least_m = np.minimum(verified_m * mark_verified(verdicts), headroom)
+    headroom -= UNEVEN_ERROR_M * (verdicts == Verdict.UNEVEN)
     headroom[:] = np.maximum(headroom - excess_m.clip(0) - HEADROOM_ERROR_M, least_m.clip(0.1))
     headroom[verdicts == Verdict.LOW] = STOOPED_HEADROOM_M
 

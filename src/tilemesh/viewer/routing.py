@@ -19,6 +19,7 @@ from tilemesh.protocol.geometry import CELL_FREE, Vector
 from tilemesh.viewer.drops import open_shafts
 from tilemesh.viewer.floor_plan import (
     HEADROOM_ERROR_M,
+    UNEVEN_ERROR_M,
     WALKABLE_SPACES,
     FloorPlan,
     Space,
@@ -229,6 +230,7 @@ class RoutePlanner:
             verdicts = find_verdicts(verdicts, graph.floors / cell_m, cell_m)
             is_low, headrooms = verdicts == Verdict.LOW, graph.headrooms
             headrooms[is_low] = headrooms[is_low].clip(max=STOOPED_HEADROOM_M + HEADROOM_ERROR_M)
+            headrooms[verdicts == Verdict.UNEVEN] -= UNEVEN_ERROR_M
             self._weigh_ground(cells, crossings, verdicts == Verdict.DROP)
             self._weigh_verdicts(verdicts)
         else:
