@@ -62,7 +62,30 @@ A ratio of 1 suffices there because the sweeps of free space bring enough rays b
 
 ## Results
 
-See [the manual](../../../docs/verified-floor.md#figures).
+`benchmarks.map_safety --first-seed 5000 --rod-count 2`: 100 buildings that no rule was tuned on. The rules were the same in all; the first 80 were flown with level floor first (below).
+
+| | At 70 s | At the end | Before, at the end, in 77 without rods |
+|---|---|---|---|
+| Verified pixels | 127,324 | 283,442 | 268,652 |
+| Partly over a drop | 4 | 4 | 31 |
+| Beside a drop that is not red | 0 | 0 | 88 |
+| Obstructed; overstated headroom | 0; 0 | 0; 1 | 1; 1 |
+| Free ROS pixels with an obstacle or a gap; at a kerb | 0; 0 | 0; 0 | 9; 3 |
+| Routes; wholly verified | 2,559; 120 | 2,889; 398 | 2,259; 431 |
+| A verified stretch is beside a drop without a warning, or otherwise unsafe | 0 | 0 | 18 |
+| An unverified stretch is over a drop | 45 | 27 | 3 |
+| True floor that is verified | 24% | 51% | 57% |
+| False alarms: true floor that is red; black | 1.0%; 0.8% | 0.8%; 0.6% | 0.8%; 0.5% |
+| False alarms: drop warnings with no drop within 1 m | 409 | 341 | 371 |
+
+- **The goal of no unsafe pixel is missed in two buildings** (5042 and 5070). In both a slab covers a hole but for a slit of about 25 mm at its foot. Rays are 60 to 90 mm apart there. Only leaving every
+  step unverified would exclude it, and with it every stair and kerb, so it is a stated limit.
+- The overstated headroom was 3.78 m for 3.74 m, over a narrow beam that the map lacked. Uneven floor now allows for the highest step, which removed it when that building was scored again.
+- Unverified stretches cross more drops than before. This was not traced; the stricter rule for `DROP` is the likely cause. A high `gap_score` could mark such floor.
+- None of the 200 rods stood in a verified pixel. On a bench of 200 lone rods, checked every 8 s, one of 20 mm did for a while, and none of 40 or 60 mm.
+
+`field-demo`, seeds 11, 12 and 13: usable at 50, 80 and 65 s; 54, 60 (after 50 s) and 59% verified 60 s later, against 63, 64 and 61% before; 5.4 to 5.8 MB in 130 s, against 5.8 to 6.0.
+Of two taps on seed 11, one route was verified already, and the other kept 14 of 42 m, half of it in a passage of under 1 m.
 
 ## Speed: the goals are missed
 
