@@ -76,7 +76,7 @@ class Simulator:
             world, world.create_mission_plan(_derive_key(world)), output_directory, options
         )
         self.control = MissionControl(self.mission, self, self.mission.node_ids)
-        self.now = self.mission.start_s
+        self.now = float(self.mission.start_s)
         self._local = Partition(self.create_host)
         """This process's nodes. Each worker has its own copy."""
         self.hosts = self._local.hosts
