@@ -100,6 +100,13 @@ All are single runs. `field-tower` is a third of `field`'s drones on 12 floors o
 In the first of these, the archive moved only 3 to 4 kB/s with eight requests outstanding, less than the 4.7 kB/s that leaders assume; the margin of 60 s covered that. The window is now 16,
 which has not been measured at that size. The first threshold for priority, half of the limit at 200 bytes an entry, would have started five archives before `incident`'s map is usable, by arithmetic.
 
+### A resurvey is slower than the first flight
+
+On `field-demo` after a collapse (seed 1), the second sortie's map was usable again after 40 s, but resurveyed only after 130 s, against 60 s for the first. An unchanged
+tile causes no delta, and its sighting waited for the permit. A later sortie now reports sightings every 5 s from the start. In a run on later code, with a placement error of 0.5 m and 5 degrees,
+66 of 108 tiles counted as observed at 60 s instead of 3, and 95 at 80 s instead of 4. The result was still 130 s, against 90 s for that run's first sortie, since the last tiles decide. Nothing sends a scout to
+them: the tablet knows which they are, and could. The two runs had a `change_recall` of 0.91 and 0.86 and no false change, and the second a precision of 99.8%.
+
 ## What remains
 
 - **Overlapping sorties,** as designed above, and preparing a sortie with `plan` or on the hardware API. `nodes/tablet/sortie_start.py` needs only a disk and a plan.
