@@ -78,7 +78,7 @@ A tablet whose checkpoint equals the sortie's builds the first views itself. Oth
 ### What was tested
 
 `python -m testbed.faults.incidents` flies three sorties of different sizes from random entrances, with three tablets. Each sortie has one fault of a tablet and one of a
-replica. Seeds 100 to 104, 200 to 204, 300 to 304 and 400 to 404 had no violation. Four more runs crashed four of six replicas in the second sortie and approved the recovery;
+replica. Seeds 100 to 104, 200 to 204, 300 to 304 and 400 to 404 had no violation, nor had 500, 501, 600 and 601 on the final code. Four more runs crashed four of six replicas in the second sortie and approved the recovery;
 4 to 17 deltas were restored from the returning logs, and the third sortie continued from the result.
 
 Real processes found one bug that the simulator could not: the supervisor counted the tablets that it had ended as lost, so a fault between two sorties hit nothing.
@@ -96,9 +96,15 @@ All are single runs. `field-tower` is a third of `field`'s drones on 12 floors o
 | `field-tower`, `radio_time_s = 480`, seed 1 | Usable at 165 s, 12 s after it was explored. 8,717 entries and 1.0 MB, complete at 440 s; nothing lost |
 | `field-demo`, five tablets at equal prices, seeds 1 and 2 | All usable at 55 and 75 s, against 55 and 85 s for one tablet |
 | `field-tower`, five tablets with the higher price, seed 1 | One tablet: 160 s. Five: tablet 0 was not usable by 200 s, while three others were at 190 to 195 s. Two top relays were destroyed at 154 and 158 s, and the top shards' reports did not reach tablet 0 from 160 to 195 s. Its radio was at 7 to 14% then |
+| The same, seed 2 | One tablet: 155 s. Five: not usable by 210 s. The top shards first reported at 148 to 180 s. By 150 s, the feed had sent 3.6 MB instead of 1.1, and control 0.98 MB instead of 0.38 |
 
 In the first of these, the archive moved only 3 to 4 kB/s with eight requests outstanding, less than the 4.7 kB/s that leaders assume; the margin of 60 s covered that. The window is now 16,
 which has not been measured at that size. The first threshold for priority, half of the limit at 200 bytes an entry, would have started five archives before `incident`'s map is usable, by arithmetic.
+
+**So the limit of 10% is missed, and the higher price does little.** It was meant to hold the further tablets to a quarter of the first one's load, on the wrong guess that load is inverse
+to price. That holds only near the capacity: each tile is still sent at least once to each tablet, and each tablet has its own tree of position reports. The price has no measured gain of its own.
+Whether the late top shards follow from that load, or from drones that take a tablet at another entrance for their uplink, is not traced. Untried: tablets at one entrance share one
+feed over their single hop, and further tablets get nothing until the first has its map.
 
 ### A resurvey is slower than the first flight
 

@@ -9,8 +9,8 @@ from typing import Final
 from tilemesh.nodes.feed_messages import Credit, read_announcement
 from tilemesh.nodes.mesh_node import NodeContext
 
-_FURTHER_LOAD_FRACTION: Final = 0.25
-"""Of the directing tablet's feed, for all others together. Load is inverse to price."""
+_PRICE_FACTOR_PER_TABLET: Final = 4
+"""It bounds the others' load only while the directing tablet's own price limits its feed."""
 
 
 def find_directing_tablet(context: NodeContext) -> int:
@@ -26,6 +26,6 @@ def limit_credit(context: NodeContext, credit: Credit) -> Credit:
     announcement = read_announcement(context.mesh, directing_id)
     if directing_id == context.node_id or announcement is None or announcement.credit.has_permit:
         return credit
-    price_factor = (len(context.plan.tablet_ids) - 1) / _FURTHER_LOAD_FRACTION
+    price_factor = _PRICE_FACTOR_PER_TABLET * (len(context.plan.tablet_ids) - 1)
     price = max(credit.price, price_factor * announcement.credit.price)
     return credit._replace(price=price, accepts_refinements=False, has_permit=False)
