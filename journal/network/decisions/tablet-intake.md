@@ -60,8 +60,12 @@ We took the path delay, which needs no new state and fewer hops.
 The intake holds under overload, just under the target of 14. Routes still lengthen, and only the senders can bound the delay. A mission
 gets less, since writes and reads use the same relays. A third relay within the tablet's range would gain more than any rule here.
 
-**The cost.** With 48 saturating sources on 16 channels, the intake rose from 13.5 to 15.5 kB/s, but Jain's index fell from 0.96 to 0.73, and the
-p99 of control messages rose from 1.2 to 2.3 s. For 50 hidden senders it fell from about 0.18 to 0.08.
+**The cost.** With 48 saturating sources on 16 channels, the intake rose from about 13.6 kB/s to 13.8, 14.9 and 15.5 on three seeds. But Jain's
+index fell from 0.96 to 0.73 to 0.80, and the p99 of control messages rose from 1.2 s to 1.3 to 2.9 s. For 50 hidden senders the index fell
+from about 0.18 to 0.08.
+
+Ending a session once the receiver's own priority frame has waited five frame times lowered that p99 in two of three runs (2.9 to 1.0 s, and 9.4 to 2.9 s
+at a hotspot), and the intake in three of four, by up to 1 kB/s. That is too few runs to choose by, so it is not in the product.
 
 ## Worse radios
 
