@@ -9,6 +9,7 @@ at 67a02ebc. The system was at fault every time, and no test's limit or seed cha
 | Forged acknowledgements drop no message, 16 kB | A message took about 20 s on 15 of 16 seeds | A busy link waited 12 s for a confirmation, also after its query was destroyed | The timeout follows the measured delay of frames, and backs off. At most 10.3 s |
 | Replicas reach each other at launch, one channel | 8 of 12 | A reply hello that the transceiver gave up on was never repeated, and the peer waited 3 s | It is sent up to three times to a relay. 9 or 10 of 12 |
 | The tablet reaches a distant relay despite lost tables | 16 of 16, but 12 once moving links cost more | A flying neighbour expired after 12 s, before its table was overdue | One with a strong signal is asked first. 15 of 16 |
+| Appearance yields to geometry, 16 channels | 5 of 6 | One sender kept the tablet: with sessions of 20 frames, a gap of 1.5 let a newcomer miss 36 attempts, and its link failed | A gap of 3 frames, which costs a lone link 4%. 12 of 12 |
 
 Two remain:
 

@@ -74,11 +74,25 @@ at a hotspot), and the intake in three of four, by up to 1 kB/s. That is too few
 | 80 drones on 12 floors of 32 x 32 m, 50% loss | Not usable by 330 s; 58 MB | 225 s; 35 MB |
 | The same on one channel | Not by 330 s | The top three floors were empty at 195 s, and we stopped it |
 | `field` seed 3102, 50% loss | | Not by 310 s; 118 MB. Seven floors passed, and 44 of 48 shards could commit |
+| `field` seed 3102, 116-byte frames | | Not by 250 s. Nine floors passed; at 180 s, four top shards had not started |
 
 The later runs also have the shared passages and newer consensus, so they are no ablation.
 
 **At 50% loss,** a tenth of `field`'s shards took over 158 s to start, and a lost leader cost 110 s in the median. The replay of an ordinary mission
 at that loss delivers replication in 1 s, so we suspect that retries of the layers above congest the mesh. We did not trace it.
+
+**Deafness counted as loss.** In the run with short frames, links to busy relays estimated their loss at 0.7 to 0.9, and relays dropped packets for
+lack of a route. A busy peer misses attempts in runs, so costs jumped by up to three hops, and packets on long paths used up their detours. In
+the replay at 50% loss, of the votes, probes and statuses, which travel farthest:
+
+| Loss estimate | Lost | Detours |
+|---|---|---|
+| Gain 0.03, up to 3 hops | 8.5, 9.0, 9.4% | 690 to 980 |
+| Up to 0.5 hops | 2.7, 1.3% | 430 to 610 |
+| Gain 0.008 | 4.0, 4.0% | 310 to 530 |
+| **Gain 0.008, up to 1.5 hops** | 0.9% | 310 |
+
+At 30% loss it changed nothing but the detours, 470 to 330. The missions above were flown before this change.
 
 **On one channel,** the top shards never elect: five of their eight first voters are at the entrance, and control packets expire in the
 middle floors, where a relay senses a busy channel 60 to 75% of the time. In the replay with a quarter of `field`'s messages:

@@ -47,7 +47,7 @@ _FADE_HOPS: Final = 6.0
 _STRONG_SHARE: Final = 0.45
 _MAX_SHARE: Final = 1.5
 _GOOD_DELIVERY_RATE: Final = 0.4
-_MAX_LOSS_HOPS: Final = 3.0
+_MAX_LOSS_HOPS: Final = 1.5
 _CONTENTION_HOPS: Final = 1.0
 """Added to a link at full range: it has more hidden senders than a short one."""
 _ONE_CHANNEL_HOPS: Final = 2.0

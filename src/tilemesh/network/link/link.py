@@ -47,7 +47,8 @@ _EXPIRY_MARGIN_S: Final = 3.0
 _EXPIRY_MARGIN_FRAMES: Final = 100
 """A frame can wait this many frame times in a transceiver whose peers all answer."""
 _INITIAL_LOSS_RATE: Final = 0.3
-_LOSS_GAIN: Final = 0.03
+_LOSS_GAIN: Final = 0.008
+"""A busy peer misses attempts in runs. Costs that follow those send packets on detours."""
 _LOSS_DECAY: Final = 0.15
 """With each beacon on an idle link, which routing would otherwise avoid for ever."""
 _ACK_AIR_BYTES: Final = 44

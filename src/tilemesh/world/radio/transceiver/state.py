@@ -208,7 +208,7 @@ class Tuning(NamedTuple):
     """A shorter burst needs no probe."""
     session_length: float = 20.0
     """After this long, a receiver grants no further turn in a session."""
-    session_gap: float = 1.5
+    session_gap: float = 3.0
     """The least time until that sender's next turn, in which other senders can be heard."""
     contended_gap: float = 5.0
     """Replaces that while sessions have several senders."""
