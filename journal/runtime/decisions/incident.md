@@ -96,7 +96,7 @@ All are single runs. `field-tower` is a third of `field`'s drones on 12 floors o
 | `field-tower`, `radio_time_s = 480`, seed 1 | Usable at 165 s, 12 s after it was explored. 8,717 entries and 1.0 MB, complete at 440 s; nothing lost |
 | `field-demo`, five tablets at equal prices, seeds 1 and 2 | All usable at 55 and 75 s, against 55 and 85 s for one tablet |
 | `field-tower`, five tablets with the higher price, seed 1 | One tablet: 160 s. Five: tablet 0 was not usable by 200 s, while three others were at 190 to 195 s. Two top relays were destroyed at 154 and 158 s, and the top shards' reports did not reach tablet 0 from 160 to 195 s. Its radio was at 7 to 14% then |
-| The same, seed 2 | One tablet: 155 s. Five: not usable by 210 s. The top shards first reported at 148 to 180 s. By 150 s, the feed had sent 3.6 MB instead of 1.1, and control 0.98 MB instead of 0.38 |
+| The same, seed 2 | One tablet: 155 s. Five: usable at 210 s (live score; the run was stopped before final scoring). The top shards first reported at 148 to 180 s. By 150 s, the feed had sent 3.6 MB instead of 1.1, and control 0.98 MB instead of 0.38 |
 
 In the first of these, the archive moved only 3 to 4 kB/s with eight requests outstanding, less than the 4.7 kB/s that leaders assume; the margin of 60 s covered that. The window is now 16,
 which has not been measured at that size. The first threshold for priority, half of the limit at 200 bytes an entry, would have started five archives before `incident`'s map is usable, by arithmetic.
