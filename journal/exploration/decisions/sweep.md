@@ -62,6 +62,17 @@ state. In equal flights of seeds 1 to 3 the gain is within the noise, since the 
 The new seeds 5 to 7 took 158, 153 and 134 s. Broadcasts and gossip together cost 1.5 MB of air, as the gossip alone did before. `field-1000` took 255 s on seed 1, and `field` with
 `collapse = 0` 247 s on seed 21, where it had taken about 290 s.
 
+| Whole missions of `field` | Seed 3101 | Seed 3102 | Seed 3103 | Seed 3104 |
+|---|---|---|---|---|
+| Explored before, s | 179 | 166 | 183 | 178 |
+| Explored, s | 148 | 132 | 151 | 136 |
+| Last replica landed before, s | 184 | 140 | 230 | 134 |
+| Last replica landed, s | 140 | 116 | 148 | 114 |
+| Usable before, s | 205 | 185 | 225 | 195 |
+| Usable, s | 195 | 170 | over 225 | 165 |
+
+These are single runs, and the links and the feed changed in between too. None of the 960 drones collided. In the two slow seeds, the last shard first committed 36 and 68 s after the last landing.
+
 ## What remains
 
 A mean scout waits 36 s for its launch, flies 61 s to its floor and sweeps for 37 s. The sweep is within 15% of the lanes. The flight could be 15 s shorter if every opening were known.
