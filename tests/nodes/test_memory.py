@@ -1,6 +1,7 @@
 """Checks the drones' memory accounting against `tracemalloc`, with the real model."""
 
 import gc
+import sys
 import tracemalloc
 from types import SimpleNamespace
 
@@ -61,9 +62,10 @@ class TracedScout:
         tracemalloc.reset_peak()
         method(self.now, *arguments)
         self.platform.records.clear()
+        sys._clear_type_cache()  # The interpreter keeps the names that Numba's dispatch looks up.
         current_bytes, peak_bytes = tracemalloc.get_traced_memory()
         accounted_bytes = self.node.get_memory_bytes()
-        assert current_bytes <= accounted_bytes - WORKING_MEMORY_BYTES + UNACCOUNTED_BYTES
+        assert current_bytes <= accounted_bytes - WORKING_MEMORY_BYTES
         assert peak_bytes <= max(before_bytes, accounted_bytes) <= self.plan.memory_bytes
         self.peak_bytes = max(self.peak_bytes, peak_bytes)
 

@@ -38,7 +38,8 @@ Omitting thin level surface too made a slab's edge raise an alarm with 16 x 12 p
 - **Failed: the adjacent steps for steered drones.** They sidestep or pause in 1% of their frames, about once per flight. Autopilots do in 0.02%.
 - A threshold of 0.3 m, and vertical offsets, suspected a few planned corners. Slabs show a vertical jump anyway.
 - The check takes 18 kB. Tests of a scout with 710 kB failed by that, so depths, landmarks and likelihoods are now stored in narrower types, and the
-  localizer is 2 kB smaller than before.
+  localizer is 2 kB smaller than before. The memory test also seemed to find 43 kB unaccounted. Those were attribute names in CPython's type cache,
+  which Numba's dispatch fills. The test now clears that cache, and allows no excess.
 
 ## What cannot be decided
 
