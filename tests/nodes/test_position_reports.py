@@ -89,7 +89,9 @@ def test_state_of_an_exploring_scout_shares_the_packet_of_its_gossip(start_swarm
         {(e.t, e.source) for e in swarm.list_deliveries(kind) if e.source in swarm.scout_ids}
         for kind in (Gossip, DroneState)
     )
-    assert len(gossips & states) > 0.6 * len(states) > 0
+    first_gossips = {min(item for item in gossips if item[1] == n) for n in swarm.scout_ids}
+    assert len(gossips - first_gossips) >= 2 * len(swarm.scout_ids)
+    assert gossips - first_gossips <= states
 
 
 def test_floor_without_a_relay_is_heard_right_after_a_partition(start_swarm):

@@ -21,7 +21,7 @@ def test_frame_arrives_at_an_exchange_with_its_age_and_is_charged_at_both_ends(t
     assert all((ended_s - sent_s >= 0.02 + 0.004) & (ended_s < handled_s))
     received = run.get_counters(0).received_bytes
     assert (received["delta"], received["link"]) == (10 * 99, 10 * 26)
-    ack_bytes = 2 * (6 + 16)
+    ack_bytes = 2 * (4 + 16)
     assert count_air_bytes(run.get_counters(4)) == 10 * (125 + ack_bytes)
     assert count_air_bytes(run.get_counters(0)) == 10 * (125 + ack_bytes)
     assert count_air_bytes(run.get_counters(2)) == 0

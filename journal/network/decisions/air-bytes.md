@@ -50,6 +50,9 @@ On the busiest 25 s, which took 8.05 MB. Rows are cumulative.
 | 116-byte frames (before the last two rows above) | 10.02 | 8.13 | 1.8% | 0 |
 | 50% loss | 11.39 | 10.33 | 41% | 8 to 19% |
 
+**Gossip and positions** shared a packet only while gossip was the more frequent. Once sweeping scouts gossiped half as often, 4 of 15 gossip
+messages did. Gossip now moves by up to 3.3 s to meet a position. Its effect on a mission's bytes and time is unmeasured.
+
 ## What did not work
 
 - **A carrier as the acknowledgement** would save most of the 5.9 MB. We did not build it: carrier sense is lossless only in the simulation,
