@@ -8,7 +8,7 @@ seen along its wall has none, and nor have stairs of 1 m. Their cells counted as
 
 **Fix.** A cell over 2.4 m away stays a frontier while it has unknown voxels beside free ones that touch no occupied one. From
 the near nodes at surfaces, rays as wide as a drone look for cells that nobody has seen. Most such finds are pockets, so they
-have a quarter of the value, but a scout tries each one that is covered and unclaimed before it lands.
+have a quarter of the value, but a scout tries each one that is covered, unclaimed and near enough before it lands.
 
 | One scout, a door at the end of a corridor of 1.6 m | Rooms found, of 12 |
 |---|---|

@@ -88,7 +88,28 @@ Replicas still land by the box's geometry, so in a maze they stay in its first l
 
 ## Result
 
-RESULT
+The whole missions are in [the manual](../../../docs/exploration.md#figures). An earlier version failed there on one duplex of three
+(82% at 160 s): near pockets outranked the second flat, and scouts left to verify floor during a short lull. Scouts now leave
+pockets while a room is open (a score of 0.77 instead of 0.87), and verify only after 30 s without a major frontier.
+
+Generated buildings, on seeds 101 to 103, in seconds until explored. A percentage is the worst floor of a run that had not
+finished at 1.5 times the limit. The weights were tuned on seeds 1 to 6, but `home` 103 and `office` 103 are also in the tests.
+
+| Building | Sectors only | With cells | Planned flight |
+|---|---|---|---|
+| `flats` | 55%, 65%, 58% | 53, 74, 46 | 21 |
+| `home` | 108, 111, 58 | 91, 79, 61 | 51 |
+| `office` | 177, 116, 111 | **348**, 124, 115 | 58 |
+| `ruin` | 21, 17, 39 | 19, 28, 32 | 19 |
+| `tunnels` | 34, 23, 23 | 36, 23, 24 | 21 |
+| `warehouse` | 56, 45, 42 | 35, 51, 37 | 31 |
+| Collisions | 0 of 280 | 1 of 280 | |
+
+The slow office had two rooms left at the far end of its basement's corridor. Probably their doors, seen along the wall, rank
+as pockets, and no scout crosses a building for one: without that limit, the swarm in `corridor` did not come to rest.
+
+The sample parking garage is too large for cells. On one seed it was explored at 234 s before passages and sweeps were added, and
+had 87% on two middle floors at 300 s after. The cause is not traced.
 
 ## Cost, and what remains
 
