@@ -137,6 +137,7 @@ class Case:
     radio: dict = field(default_factory=dict)
     merge: dict = field(default_factory=dict)
     faults: list[dict] = field(default_factory=list)
+    replication: dict = field(default_factory=dict)
     link_outages: list[LinkOutage] = field(default_factory=list)
     sync_faults: list[SyncFault] = field(default_factory=list)
     record_damages: list[RecordDamage] = field(default_factory=list)
@@ -170,6 +171,7 @@ class Case:
         template = self.layout.build_template()
         document = msgspec.to_builtins(template.scenario)
         document["radio"] |= self.radio
+        document["replication"] |= self.replication
         document |= {"seed": self.seed, "duration_s": self.duration_s, "drain_s": self.drain_s}
         document |= {"merge": self.merge, "faults": self.faults}
         return World(parse_scenario(document), template.building, template.flight_plan)
@@ -260,8 +262,11 @@ class CaseBuilder:
         The loss waits until the lagging member is out of sync, so that entries commit with two
         copies. A short stall ends before the leader steps down for lack of a quorum, so that it
         applies its own entries. After a long one, its successor applies inherited entries.
+
+        Nothing is withheld: that would delay a wrong acknowledgement until a copy exists again.
         """
         case, choose, uniform = self.case, self.random.choice, self.random.uniform
+        case.replication["placement"] = "same_floor"
         case.merge["send_redundant"] = True
         replica_ids = range(1, case.layout.replica_count + 1)
         start_s = uniform(10, 18)
