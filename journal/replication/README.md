@@ -31,6 +31,7 @@ Consensus, placement, storage and recovery.
 |---|---|
 | [acknowledgement-after-a-lost-copy](bugs/acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
 | [archive-omitted-a-corrupt-entry](bugs/archive-omitted-a-corrupt-entry.md) | An archive omitted a corrupt entry, and its log's later deltas were never restored |
+| [archived-copy-miscounted](bugs/archived-copy-miscounted.md) | A leader relied on an archive that lacked the delta |
 | [concurrent-recoveries](bugs/concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
 | [corrupt-entry-drops-log](bugs/corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
 | [damaged-record-beside-one-member](bugs/damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |

@@ -15,6 +15,7 @@ Fault searches, checkers and CI.
 | [restored-replication-tests](decisions/restored-replication-tests.md) | The same for replication |
 | [restored-node-tests](decisions/restored-node-tests.md) | The same for the nodes |
 | [check-of-the-redesigns](decisions/check-of-the-redesigns.md) | An independent check of the redesigns |
+| [check-of-incidents](decisions/check-of-incidents.md) | An independent check of sorties, archives and tablets, and a second reading of two arguments |
 | [ci-time](decisions/ci-time.md) | CI in 12 minutes instead of 19 |
 
 ## Bugs

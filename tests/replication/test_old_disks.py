@@ -119,8 +119,11 @@ def test_two_restarted_members_ask_the_operator_about_a_destroyed_third(seed):
 
 
 @pytest.mark.parametrize("damaged_id", [1, 2])
-def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damaged_id):
-    """The third replica returns empty, and only shows that it holds no later delta."""
+@pytest.mark.parametrize("is_third_destroyed", [False, True])
+def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(
+    damaged_id, is_third_destroyed
+):
+    """The third replica returns empty. If it is destroyed, the operator's recovery is needed."""
     cluster = start_cluster(has_tablet=True)
     client = Client(cluster)
     client.write_versions(2)
@@ -133,8 +136,13 @@ def test_two_members_elect_a_leader_although_one_has_lost_its_shard_record(damag
     disk = cluster.replicas[damaged_id].disk
     disk.database.execute("UPDATE shards SET record = zeroblob(20)")
     disk.sync()
-    cluster.start_all()
-    assert read_version(cluster) >= 2
+    if is_third_destroyed:
+        for node_id in (1, 2):
+            cluster.start_replica(node_id)
+        recover_stalled_shard(cluster, [3], 3)  # It commits the last entry too.
+    else:
+        cluster.start_all()
+        assert read_version(cluster) >= 2
 
 
 def test_three_restarted_members_elect_a_leader_although_the_longest_log_was_rebuilt(
