@@ -108,8 +108,8 @@ finished at 1.5 times the limit. The weights were tuned on seeds 1 to 6, but `ho
 The slow office had two rooms left at the far end of its basement's corridor. Probably their doors, seen along the wall, rank
 as pockets, and no scout crosses a building for one: without that limit, the swarm in `corridor` did not come to rest.
 
-The sample parking garage is too large for cells. On one seed it was explored at 234 s before passages and sweeps were added, and
-had 87% on two middle floors at 300 s after. The cause is not traced.
+The sample parking garage is too large for cells. On one seed it was explored at 234 s before passages and sweeps were added. After
+that, one run took 301 s, and another had 87% on two middle floors at 300 s. The cause is not traced.
 
 ## Cost, and what remains
 
