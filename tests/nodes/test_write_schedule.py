@@ -5,6 +5,7 @@ import math
 import numpy as np
 import pytest
 
+from tilemesh.network.mesh import Relay
 from tilemesh.nodes.coverage_messages import (
     PAGE_TILE_COUNT,
     Coverage,
@@ -168,3 +169,21 @@ def test_evidence_waits_longer_at_a_high_price_or_behind_long_queues(start_swarm
         scout._mesh.get_path_delay_s = lambda tablet_id, delay_s=delay_s: delay_s
         times_s.append(find_write_time(scout, 0, PendingTile(0, 0, 0, 0.5)))
     assert 2 * times_s[0] < times_s[1] < times_s[2] / 1.5
+
+
+@pytest.mark.parametrize("is_transit", [False, True])
+@pytest.mark.parametrize("has_landed_member", [False, True])
+def test_surveying_scout_starts_a_shard_whose_first_leader_still_flies(
+    start_swarm, is_transit, has_landed_member
+):
+    swarm = start_swarm(*TOWER)
+    scout, shard = swarm.get_node(swarm.scout_ids[0]), 0
+    leader, follower, _ = swarm.placement.members[shard]
+    relays = {
+        leader: Relay(leader, swarm.placement.centers[shard], False, 1),
+        follower: Relay(follower, (0.0, 0.0, 15.0), has_landed_member, 1),
+    }
+    scout._mesh.list_relays, scout._mesh.get_relay = lambda: list(relays.values()), relays.get
+    write_s = find_write_time(scout, shard, PendingTile(0, 0, 0, 9, is_transit=is_transit))
+    assert (write_s <= 2) == (has_landed_member and not is_transit)
+    assert write_s <= 2 or write_s > 15

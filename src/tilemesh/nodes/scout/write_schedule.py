@@ -3,7 +3,7 @@
 A batch costs about ten packets on each hop, whatever it carries. So evidence waits until its area
 times its age pays for its bytes, at the `congestion_price`. Smaller gains, and gains in shards that
 the scout has left behind, wait longer: other scouts often map them meanwhile. No evidence is sent
-toward a shard whose replicas are still in flight, and evidence from transit waits until the
+toward a shard whose members are all in flight, and evidence from transit waits until the
 scouts of its floor have had their turn. Every tile that stays buffered is written eventually.
 """
 
@@ -11,6 +11,8 @@ import math
 from collections import defaultdict
 from enum import Enum
 from typing import Final, NamedTuple
+
+import numpy as np
 
 from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.congestion_price import compute_write_factor
@@ -31,6 +33,8 @@ _MAX_CHANNEL_TILE_COUNT: Final = 200
 """A larger site reuses its channels."""
 _MAX_SCOUT_TILE_COUNT: Final = 64
 """Further tiles, such as the empty ones of a large search box, add no traffic per second."""
+_IDLE_TILE_COUNT: Final = 15
+"""Up to this many tiles per replica, writes have the lowest price."""
 _FULL_TILE_COUNT: Final = 64
 """From this many tiles per replica on, the limits below take their second value."""
 _SITE_PRICES: Final = (0.6, 55.0)
@@ -117,10 +121,11 @@ class WriteSchedule:
         plan = context.plan
         load = _compute_tile_load(plan)
         self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
-        price, self._minor_gain_m2, self._transit_wait_s = (
+        self._minor_gain_m2, self._transit_wait_s = (
             low + (high - low) * min(1.0, load / _FULL_TILE_COUNT) ** 3
-            for low, high in (_SITE_PRICES, _MINOR_GAINS_M2, _TRANSIT_WAITS_S)
+            for low, high in (_MINOR_GAINS_M2, _TRANSIT_WAITS_S)
         )
+        price = float(np.interp(load, (_IDLE_TILE_COUNT, _FULL_TILE_COUNT), _SITE_PRICES))
         self._site_price = price * max(1.0, load / _FULL_TILE_COUNT)
         self.low_memory_s = self.sensed_s = -math.inf
         """When samples last displaced most of the caches, and when the last frame came."""
@@ -180,14 +185,22 @@ class WriteSchedule:
             return None
         coverage_age_s = now - self._forecast.get_coverage_time(shard)
         is_overdue = age_s > _DEPLOYMENT_WAIT_FACTOR * self._delay_s or not self._may_wait(now)
+        is_surveying = hop_factor == 1 and not all(item.pending.is_transit for item in candidates)
         if not (coverage_age_s < math.inf or is_overdue or self.is_deployed(shard)):
-            return None
+            # The first request starts the shard's election, which need not await its first leader.
+            if not (is_surveying and self._has_landed_member(shard)):
+                return None
+            candidates = [max(candidates, key=lambda candidate: candidate.gain_m2)]
         candidates.sort(key=lambda candidate: (-candidate.gain_m2, candidate.pending.mean_seen_s))
         gain_m2 = sum(candidate.gain_m2 for candidate in candidates) / hop_factor
         is_remote = hop_factor > 1 and write_class is WriteClass.FRESH
         is_probe = is_remote and coverage_age_s > _COVERAGE_LIFETIME_S
         tiles = [candidate.tile for candidate in candidates[: 1 if is_probe else None]]
         return Batch(shard, write_class, gain_m2, is_remote, tiles)
+
+    def _has_landed_member(self, shard: int) -> bool:
+        relays = map(self._context.mesh.get_relay, self._context.placement.members[shard])
+        return any(relay and relay.is_landed for relay in relays)
 
     def _is_mostly_redundant(self, pending: PendingTile, gain_m2: float) -> bool:
         """With `send_redundant`, waiting for other scouts saves no write, and blocks the tile."""
