@@ -33,10 +33,10 @@ _MAX_CHANNEL_TILE_COUNT: Final = 200
 """A larger site reuses its channels."""
 _MAX_SCOUT_TILE_COUNT: Final = 64
 """Further tiles, such as the empty ones of a large search box, add no traffic per second."""
-_IDLE_TILE_COUNT: Final = 15
-"""Up to this many tiles per replica, writes have the lowest price."""
 _FULL_TILE_COUNT: Final = 64
 """From this many tiles per replica on, the limits below take their second value."""
+_BUSY_TILE_COUNTS: Final = (15, _FULL_TILE_COUNT)
+"""Between these, the price on a shared channel rises linearly, since small batches collide."""
 _SITE_PRICES: Final = (0.6, 55.0)
 """In m2 s per kB, at a `compute_write_factor` of 1."""
 _MINOR_GAINS_M2: Final = (0.2, 4.6)
@@ -121,11 +121,12 @@ class WriteSchedule:
         plan = context.plan
         load = _compute_tile_load(plan)
         self._delay_s = max(_MIN_DELAY_S, _DELAY_PER_TILE_S * load)
-        self._minor_gain_m2, self._transit_wait_s = (
+        price, self._minor_gain_m2, self._transit_wait_s = (
             low + (high - low) * min(1.0, load / _FULL_TILE_COUNT) ** 3
-            for low, high in (_MINOR_GAINS_M2, _TRANSIT_WAITS_S)
+            for low, high in (_SITE_PRICES, _MINOR_GAINS_M2, _TRANSIT_WAITS_S)
         )
-        price = float(np.interp(load, (_IDLE_TILE_COUNT, _FULL_TILE_COUNT), _SITE_PRICES))
+        if plan.radio.shared_channel:
+            price = max(price, float(np.interp(load, _BUSY_TILE_COUNTS, _SITE_PRICES)))
         self._site_price = price * max(1.0, load / _FULL_TILE_COUNT)
         self.low_memory_s = self.sensed_s = -math.inf
         """When samples last displaced most of the caches, and when the last frame came."""
