@@ -53,6 +53,7 @@ Write schedules, the feed and air time.
 | [silent-upper-shards](bugs/silent-upper-shards.md) | The tablet lost contact with upper shards that had a leader |
 | [small-gains-were-never-written](bugs/small-gains-were-never-written.md) | Gains under 0.15 m² of a tile were never written |
 | [small-sensor-gets-lost](bugs/small-sensor-gets-lost.md) | With an 8 x 8 sensor, exact scouts count as lost (open) |
+| [superseded-batches-never-counted-as-lost](bugs/superseded-batches-never-counted-as-lost.md) | A tablet that received no batch kept trusting the shard |
 | [tablet-loses-views](bugs/tablet-loses-views.md) | The tablet lost views silently, and showed older ones as current |
 | [tablet-restart-forgot-a-displaced-scout](bugs/tablet-restart-forgot-a-displaced-scout.md) | After the tablet and a displaced scout had restarted, the scout wrote 12 m off |
 | [tile-was-current-during-its-restoration](bugs/tile-was-current-during-its-restoration.md) | A tile was "current" while a returned replica was still restoring its deltas |

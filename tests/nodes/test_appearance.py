@@ -4,6 +4,7 @@ import pytest
 from testbed.nodes.probes import TEXTURED
 from tilemesh.evaluation.audit.replay import TileReplay
 from tilemesh.model.appearance.hash_table import read_table
+from tilemesh.model.codec.sections import Section, split_sections
 from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.protocol.geometry import TILE_CELLS
@@ -12,7 +13,9 @@ from tilemesh.protocol.mission import TABLET_ID
 
 
 def is_appearance_delta(message):
-    return isinstance(message, Submit) and message.base_quality == Quality.EVIDENCE
+    """Verdicts on floor have the same `base_quality`, so only the payload tells them apart."""
+    is_submit = isinstance(message, Submit)
+    return is_submit and Section.APPEARANCE in split_sections(message.payload, Section)
 
 
 def measure_textured_share(swarm, tiles=None):

@@ -2,6 +2,7 @@
 
 import heapq
 import itertools
+import math
 import random
 from types import SimpleNamespace
 
@@ -192,3 +193,17 @@ def test_batch_is_not_requested_again_while_the_queues_explain_its_delay(
     feed = create_feed({})
     feed.record_status(1, 1, 1, FeedStatus(0, 0, SessionId(1, 0), 1, 2, 0, b""))
     assert len(list(feed.pop_requests(20, 0, 1, queue_delay_s))) == request_count
+
+
+def test_shard_is_not_synced_while_each_lost_batch_is_superseded_before_its_timeout():
+    feed = create_feed({})
+    feed.record_status(1, 1, 1, FeedStatus(0, 0, SessionId(1, 0), 1, 1, 0, b""))
+    assert feed.synced_at == 1
+    for sequence in range(1, 8):
+        now, status = (
+            3 * sequence,
+            FeedStatus(0, 0, SessionId(1, 0), sequence, sequence + 1, 0, b""),
+        )
+        feed.record_status(now, now, 1, status)
+        assert not list(feed.pop_requests(now, 0, retry_factor=1))
+    assert feed.synced_at == -math.inf

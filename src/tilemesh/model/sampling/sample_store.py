@@ -393,9 +393,15 @@ class SampleStore:
         self._recent_frames = RecentFrames(self._grid, self._charge_operations, self._log_crossings)
 
     def evict_cache_entry(self) -> bool:
-        """Evict a mapped tile, or at `_MIN_CACHE_BYTES` a frame; return False if none is left."""
+        """Evict a mapped tile, or at `_MIN_CACHE_BYTES` a frame; return False if none is left.
+
+        Half of that minimum goes too if the memory leaves next to no room for samples.
+        """
         if self._cache.nbytes <= _MIN_CACHE_BYTES:
-            return self._recent_frames.evict_frame()
+            if self._recent_frames.evict_frame():
+                return True
+            if self._cache.nbytes <= max(_MIN_CACHE_BYTES / 2, 4 * self._buffer_bytes):
+                return False
         self._cache.release_memory()
         return True
 

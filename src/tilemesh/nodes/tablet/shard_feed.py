@@ -48,6 +48,8 @@ class _Session:
     next_sequence: int = 1
     expected_at: dict[int, float] = field(default_factory=dict)
     """By sequence, since when a batch is known to have been sent."""
+    superseded_at: float = math.inf
+    """Since when a batch has been awaited whose tiles are in later ones, while none has arrived."""
     lost_sequence: int | None = None
     """The batches up to this one may be lost."""
     reports: deque[_Report] = field(default_factory=lambda: deque(maxlen=_MAX_EXPECTED_COUNT))
@@ -73,7 +75,8 @@ class _Session:
 
     def settle_batches(self, first_sequence: int) -> None:
         """The tiles of all earlier batches are stored, pending again or in a later batch."""
-        if any(sequence < first_sequence for sequence in self.expected_at):
+        if times := [t for sequence, t in self.expected_at.items() if sequence < first_sequence]:
+            self.superseded_at = min(self.superseded_at, *times)
             self.reports.clear()
             self.expected_at = {n: t for n, t in self.expected_at.items() if n >= first_sequence}
         if not first_sequence:
@@ -178,6 +181,7 @@ class ShardFeed:
         self._record_verified_tiles(now, self.unverified_tiles & held_tiles)
         if not self._join_session(now, batch.session_id):
             return
+        self._session.superseded_at = math.inf
         if (expected_at := self._session.expected_at.pop(batch.sequence, None)) is not None:
             self._transit.add_sample(now - expected_at)
         self._session.expect_batches(now, batch.sequence)
@@ -223,7 +227,7 @@ class ShardFeed:
         for sequence, expected_at in self._session.expected_at.items():
             if now - expected_at > timeout_s:
                 self._session.record_loss(sequence)
-        if self._session.lost_sequence:
+        if self._session.lost_sequence or now - self._session.superseded_at > timeout_s:
             self.synced_at = -math.inf
         if (
             self.status is None
@@ -270,7 +274,7 @@ class ShardFeed:
         while self._session.reports and self._session.reports[0].next_sequence <= first_expected:
             report = self._session.reports.popleft()
             self.synced_at, tiles = report.created_at, self._session.list_outstanding_tiles(report)
-            self._session.is_synced = True
+            self._session.is_synced, self._session.superseded_at = True, math.inf
             self._record_verified_tiles(now, self.unverified_tiles - tiles - self._deferred_tiles)
             self._reported_tiles = tiles.union(
                 *map(self._session.list_outstanding_tiles, self._session.reports)
