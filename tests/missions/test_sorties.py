@@ -179,6 +179,10 @@ def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
     assert report.deltas.acknowledged > 100
     assert report.final_recall == report.tablets[1].final_recall > 0
     directory = RunDirectory(tmp_path)
+    rows = sorted(replay_run(tmp_path).applied, key=attrgetter("version"))
+    views = read_tablet_views(directory, name="tablet-1").views
+    held_digests = {view.tile: f"{view.digest:08x}" for view in views}
+    assert {row.tile: row.digest for row in rows}.items() <= held_digests.items()
     assert read_last_status(directory, "tablet-1")["archive"]["is_complete"]
     assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
 

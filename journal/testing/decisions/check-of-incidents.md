@@ -76,3 +76,11 @@ lost shard record beside a destroyed third replica. It is back, as a stall and a
 
 The test on real processes had excused every check of progress once a collision took a third of five replicas. It now excuses only the tiles of the shards
 that the report finds without a quorum. With a third replica destroyed at 74 s, four of five shards stalled, and the fifth passed every check.
+
+## Other replaced tests
+
+- `test_real_processes_continue_after_the_loss_of_a_tablet` had lost its bound on recall, which counts what scouts see after the closing time. It now requires
+  the surviving tablet to show the last logged state of every tile, which does not depend on the flights.
+- `test_writes_stop_while_the_tablet_is_too_far_behind` compares commit indices instead of acknowledgements, which is stricter.
+- The scouts' memory test no longer has an allowance, which is stricter.
+- The test of position reports counts gossip instead of positions, since gossip has become the rarer. All but a scout's first must share a packet, which is as strict.
