@@ -97,9 +97,6 @@ class Node:
     def count_attached_scouts(self):
         return len(self.attached_ids)
 
-    def align_with_state(self, due_at):
-        return due_at
-
     def report_to_gateway(self, now):
         pass
 

@@ -50,8 +50,9 @@ On the busiest 25 s, which took 8.05 MB. Rows are cumulative.
 | 116-byte frames (before the last two rows above) | 10.02 | 8.13 | 1.8% | 0 |
 | 50% loss | 11.39 | 10.33 | 41% | 8 to 19% |
 
-**Gossip and positions** shared a packet only while gossip was the more frequent. Once sweeping scouts gossiped half as often, 4 of 15 gossip
-messages did. Gossip now moves by up to 3.3 s to meet a position. Its effect on a mission's bytes and time is unmeasured.
+**Gossip and positions** share a packet only while gossip is the more frequent. With sweeps and their load, 4 of 15 gossip messages do.
+Moving gossip by up to 3.3 s made all but each scout's first share one (b1b94ceb). We took it out again, since it changes every flight and its gain was
+unmeasured. On that commit, `test_scout_at_a_mapped_entrance_is_not_verified_by_its_first_read` has a second scout that counts itself lost; that is not traced.
 
 ## What did not work
 

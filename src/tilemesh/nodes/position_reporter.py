@@ -33,9 +33,6 @@ if TYPE_CHECKING:
 _TICK_S: Final = 1.0
 _MIN_REPORT_INTERVAL_S: Final = 5.0
 _SCOUT_INTERVAL_S: Final = KEEP_ALIVE_INTERVAL_S - 0.5
-_MIN_SCOUT_INTERVAL_S: Final = 0.6 * _SCOUT_INTERVAL_S
-_MAX_ADVANCE_S: Final = 1.5
-"""A periodic message that is due this soon after a state is sent with it instead."""
 _ATTACHMENT_TIMEOUT_S: Final = 9.0
 _OUTAGE_S: Final = 8.0
 """After this long without a route, a scout's floor may count as cut off."""
@@ -149,17 +146,10 @@ class PositionReporter:
             if not has_route:
                 self.deadline_s = now + _TICK_S
 
-    def align_with_state(self, due_at: float) -> float:
-        """Return a time near `due_at` at which `report_to_gateway` sends a state."""
-        state_at = self._state_sent_at + _SCOUT_INTERVAL_S
-        if not -math.inf < due_at <= state_at + _MAX_ADVANCE_S:
-            return due_at
-        return min(max(due_at, self._state_sent_at + _MIN_SCOUT_INTERVAL_S), state_at - _TICK_S)
-
     def report_to_gateway(self, now: float) -> None:
         """Report unless it was just done. Gossip that is sent now shares the packet."""
         gateway = self._mesh.get_gateway()
-        min_interval_s = _TICK_S if self._proof_count else _MIN_SCOUT_INTERVAL_S
+        min_interval_s = _TICK_S if self._proof_count else 0.6 * _SCOUT_INTERVAL_S
         if gateway is not None and now - self._state_sent_at >= min_interval_s:
             state = self._read_state(now)
             self._context.send_message(

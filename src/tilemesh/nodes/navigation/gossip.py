@@ -80,8 +80,7 @@ class Gossiper:
         interval_s *= _SWEEP_FACTOR if navigator and navigator.is_sweeping else 1.0
         if not (is_flying or (is_relay and now < self._changed_s + _IDLE_FACTOR * interval_s)):
             interval_s *= _IDLE_FACTOR
-        due_at = self._sent_s + scale_interval(context, interval_s)
-        if now < (due_at if is_relay else context.reporter.align_with_state(due_at)):
+        if now < self._sent_s + scale_interval(context, interval_s):
             return
         if navigator and navigator.is_deploying and not has_bottlenecks:
             if (
