@@ -20,9 +20,12 @@ since no client reads most tiles' first versions. The price showed within the ho
 | 10 of 24 x 20 m, simulated, 27 sorties | 89 | 31,346 | One sortie wrote nothing |
 | 4 with four sorties, each launched from a tablet that was cut off, as a rule | 24 | 15,927 | Clean |
 | 2 on three hosts on loopback, with two tablets | 1 pause, 2 kills and 2 interruptions of a host; 2 wipes | 4,269 | Clean |
-| 1 on real processes, with an HTTP client on each of three tablets, over two sorties | 8 | 26 writes of markers and regions, 202 reads | All three converged, and no saved write was lost |
-| 1 more random incident on real processes, 24 x 20 m, 3 sorties | 12 | 2,008 | One sortie wrote nothing |
+| 2 on real processes, with an HTTP client on each of three tablets, over two sorties | 16 | 170 writes of markers and regions, 632 reads | The surviving tablets converged |
+| 5 of 24 x 20 m on real processes after the fixes, 12 sorties | 39 | 12,953 | Two sorties wrote nothing |
 | 14 new seeds of the consensus search | Over 250 | 466 applied deltas | Clean |
+
+One saved marker ended deleted with no deletion in the client's record. Its tombstone dates from the end of a sortie, and the client had not recorded its five
+requests whose connections broke, so one of those is the likely cause. No other saved write was missing.
 
 Links were tested on the bare mesh with 1,200 messages, half of them expendable, under forged acknowledgements and delayed and repeated frames. No other message
 was lost, none arrived twice, and no memory leaked. Map coordinates got NaN, infinity, lone surrogates, the limits of UTM, 180° of longitude and an empty map.
@@ -42,7 +45,7 @@ fill every gap. In 24 x 20 m two still did, so both attempts to lose a delta wit
 | Late in a sortie, an acknowledgement waits for the archive. That compared indices without terms, so an archived entry that a later leader had replaced counted | Fixed |
 | Two radio outages, one of each tablet in consecutive sorties, left about 150 acknowledged deltas out of the map for good, and merged four views twice | Fixed by the origins' prefixes; that mission now passes these checks |
 | The guarantees did not mention the radio time, after which one tablet's disk can be the only copy | Stated there now |
-| A later sortie whose scouts find too little mapped surface near their entrance stays unverified, and writes nothing | Open. Seed 207 passes since scouts search longer, and seed 402 on real processes does not |
+| A later sortie whose scouts find too little mapped surface near their entrance stays unverified, and writes nothing | Open. Seed 207 passes since scouts search longer, but seeds 402 and 404 on real processes do not |
 | The fault search no longer caught a planted acknowledgement of an unconfirmed inherited entry: 0 of 15 seeds. Three replicas now withhold, which delays the wrong answer until a copy exists again | Fixed: that mix sets `placement = "same_floor"`, and 5 of 14 seeds catch it |
 | The summary counts scouts whose radio time has ended as lost | Open |
 | A marker may have any height, also one far from its floor, and the GIS exports keep it | Open |
