@@ -85,7 +85,7 @@ A ratio of 1 suffices there because the sweeps of free space bring enough rays b
 - None of the 200 rods stood in a verified pixel. On a bench of 200 lone rods, checked every 8 s, one of 20 mm did for a while, and none of 40 or 60 mm.
 
 `field-demo`, seeds 11, 12 and 13: usable at 50, 80 and 65 s; 54, 60 (after 50 s) and 59% verified 60 s later, against 63, 64 and 61% before; 5.4 to 5.8 MB in 130 s, against 5.8 to 6.0.
-Of two taps on seed 11, one route was verified already, and the other kept 14 of 42 m, half of it in a passage of under 1 m.
+Of four taps on seeds 11 and 13, one route was verified already, one after 40 s, and two kept 10 and 14 m, in one case half of it in a passage of under 1 m.
 
 ## Speed: the goals are missed
 
