@@ -34,7 +34,13 @@ def export_free_pixels(building, floor, directory):
 
 @pytest.mark.parametrize(
     ("verdict", "gray_level"),
-    [(Verdict.FLAT, 254), (Verdict.UNVERIFIED, 205), (Verdict.UNEVEN, 0), (Verdict.BARRIER, 0)],
+    [
+        (Verdict.FLAT, 254),
+        (Verdict.LOW, 254),
+        (Verdict.UNVERIFIED, 205),
+        (Verdict.UNEVEN, 0),
+        (Verdict.BARRIER, 0),
+    ],
 )
 def test_level_floor_is_free_only_where_it_is_verified_as_flat(tmp_path, verdict, gray_level):
     building = BoxMap().verify_floor()

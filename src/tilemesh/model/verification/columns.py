@@ -212,9 +212,10 @@ def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Rec
         is_stepped |= other.is_floor and abs(other.z - column.z) > _MAX_FLAT_RISE_M
     if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
         return 0
+    is_uneven = is_stepped or column.relief_score > 0
     if top_sweeps < 0 or is_low:
-        return _LOW
-    return _UNEVEN if is_stepped or column.relief_score > 0 else _FLAT
+        return _CONFINED if is_uneven else _LOW
+    return _UNEVEN if is_uneven else _FLAT
 
 
 @compile_kernel

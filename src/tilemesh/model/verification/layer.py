@@ -41,7 +41,7 @@ class Verdict(IntEnum):
     UNEVEN = 2
     """The same, with a step, a slope or an object that a person can step on."""
     LOW = 3
-    """Supported, and free up to `STOOPED_HEADROOM_M` only."""
+    """Flat, but free up to `STOOPED_HEADROOM_M` only."""
     CONFINED = 4
     """A surface reaches into the space of a person, or a bar is in an adjacent pixel."""
     BARRIER = 5

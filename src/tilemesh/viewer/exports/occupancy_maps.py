@@ -40,7 +40,9 @@ _Dumper.add_implicit_resolver(
 
 def mark_drivable_pixels(plan: FloorPlan) -> NDArray[np.bool_]:
     """Mark the verified ground for a robot, which climbs no step or slope."""
-    return np.asarray(_mark_level_ground(plan) & (plan.verdicts == Verdict.FLAT))
+    return np.asarray(
+        _mark_level_ground(plan) & np.isin(plan.verdicts, (Verdict.FLAT, Verdict.LOW))
+    )
 
 
 def _mark_level_ground(plan: FloorPlan) -> NDArray[np.bool_]:
