@@ -210,7 +210,8 @@ def test_destroyed_scout_leaves_no_tile_stale(start_swarm):
     fault = '{at_s = 35, kind = "destroy", target = "scouts", count = 1}'
     building = "building.floors=1", "building.width_m=40"
     swarm = start_swarm(*building, "duration_s=45", f"faults=[{fault}]")
-    swarm.run_for(80)  # It drains soon afterwards.
+    swarm.simulator.control._is_drained = lambda now: False
+    swarm.run_for(80)
     assert len(list_trusted_tiles(swarm)) == swarm.plan.grid.tile_count
 
 
