@@ -2,6 +2,7 @@
 
 import math
 
+import msgspec
 import pytest
 
 from testbed.hazard_buildings import LAYOUTS, create_scenario
@@ -17,9 +18,10 @@ MAX_PIXEL_SHARES = {
 ROUTE_ERRORS = ("over a drop", "through a surface", "overstates its width")
 
 
-def fly_building(directory, seed, times_s, is_field):
+def fly_building(directory, seed, times_s, is_field, **changes):
     """Return the counts at `times_s`, at none of which anything verified may be unsafe."""
-    api.run_mission(create_scenario(directory, seed, is_field), directory / "run", workers=1)
+    scenario = msgspec.structs.replace(create_scenario(directory, seed, is_field), **changes)
+    api.run_mission(scenario, directory / "run", workers=1)
     counts_by_time = count_findings(directory / "run", times_s, route_count=40)
     for at_s, counts in counts_by_time.items():
         assert not {k: v for k, v in counts.items() if k.startswith("unsafe") and v}, at_s
@@ -43,7 +45,8 @@ def test_plans_and_routes_agree_with_the_true_mesh(tmp_path, seed):
 
 @pytest.mark.parametrize("seed", [4, 5])
 def test_no_verified_pixel_or_route_is_unsafe_among_thin_hazards(tmp_path, seed):
-    counts = fly_building(tmp_path, seed, [60, 90, math.inf], is_field=True)[math.inf]
+    times_s = [60, 90, 130, math.inf]
+    counts = fly_building(tmp_path, seed, times_s, is_field=True, duration_s=190.0)[math.inf]
     assert counts["true floor is verified"] > 0.4 * counts["true floor points"]
     assert counts["verified routes"] >= 4
     assert counts["mapped only: walkable pixel beside an unmarked drop"] > 0, "no hazard was hidden"

@@ -114,6 +114,12 @@ The way from a scout to the tablet took 13 s, which is another 10 points. Rims, 
 The corner of a wall and a riser gives pits; forgiving those gave 49% and a strip of three pixels on one flight, but no whole route, so it was dropped. The rest is false hits and passes where
 a flight crosses the border of two bands, or has the next flight beside it: a column takes its first height from a neighbour, and there is one column for each band.
 
+**Exploration that never ends.** After the figures above, the search for narrow ways kept scouts at small frontiers in shafts and outdoors, and two hazard buildings fell to 19 and 36% verified at 130 s.
+Now only a room keeps a scout from verifying, unless it searches for doors: 63 and 35%, and 71 and 61% at 190 s. Counting every covered frontier gave 21 and 36%, and waiting for the permit 19 and 35%.
+The second building is explored only after 80 s. What this costs real buildings' time until usable is unmeasured.
+
+**Low floor** was no ROS map's free space, which the margin at low ceilings made a false alarm of over 3%. `LOW` now means flat too, and uneven floor under a low ceiling is `CONFINED`.
+
 ## Size
 
 `viewer/` lost the plan's own margin, and gained the older floor, overruled regions and moved surface; `model/sampling/` gained the choice of a step's side. A search for unused names found none.

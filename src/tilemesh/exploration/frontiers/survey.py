@@ -43,7 +43,7 @@ _CLAIM_TIE_S: Final = 3.0
 """The lead of the scout with the lower id. It exceeds the error of a claim that is some s old."""
 _MAJOR_VALUE: Final = 0.4
 _MAJOR_TIMEOUT_S: Final = 30.0
-"""A scout verifies floor only after this long without such a frontier: one may yet open up."""
+"""A scout verifies floor only after this long without a room to explore: one may yet open up."""
 _MINOR_VALUE_SHARE: Final = 0.35
 _ROOM_VALUE: Final = 1.0
 _OUTDOOR_SHARE: Final = 0.07
@@ -180,7 +180,10 @@ class FrontierSurvey(Survey):
         if selection.max_value < _MAJOR_VALUE:
             self._give_up_near_goal(router, selection.goal)
         self._goal_cell, self.goal = selection.goal, None
-        self._major_at = now if selection.max_value >= _MAJOR_VALUE else self._major_at
+        # Shafts and the outdoors never run out of small frontiers, which some scouts keep to.
+        is_major = self._is_door_searcher and selection.max_value >= _MAJOR_VALUE
+        if is_major or selection.max_covered_value >= _ROOM_VALUE:
+            self._major_at = now
         self._has_major_goal = now < self._major_at + _MAJOR_TIMEOUT_S
         self._max_covered_value = selection.max_covered_value
         if selection.max_covered_value < _MAJOR_VALUE:

@@ -8,6 +8,7 @@ import itertools
 from typing import Final
 
 import numpy as np
+from scipy import ndimage
 
 from tilemesh.model.codec.cell_set_codec import decode_timed_cell_set
 from tilemesh.model.errors import MalformedDataError
@@ -92,6 +93,9 @@ class ObservationTable:
         # The first two seconds of a mission share their codes with the special times.
         is_dated = state.tick_table[SOLID_LEVEL] > state.restored_tick + 1
         times[is_dated] = times[is_dated].clip(min=UNKNOWN_TIME + 1)
+        # A view can show a patch in the layer beside the one that has its time.
+        nearby_times = ndimage.maximum_filter1d(times.reshape(TILE_CELLS), 3).ravel()
+        times = np.where(state.tick_table[SOLID_LEVEL] > 0, times, nearby_times)
         for seen_at, cells in self._floor_sets.get(tile, {}).items():
             np.maximum(times, np.uint32(seen_at), out=times, where=convert_to_mask(cells))
         sites = FIRST_LEVEL_SITE + np.arange(CELL_COUNT)
