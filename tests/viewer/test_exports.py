@@ -215,7 +215,8 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         is_at_level = np.abs(plan.elevation_m - np.median(plan.elevation_m[is_floor])) < 0.05
         is_flat = ndimage.minimum_filter(is_floor & is_at_level, 3)
         # Three upright patches are a low beam, which is occupied even if the floor is level.
-        is_flat &= ndimage.maximum_filter(plan.obstacle_m, 3) < 0.1
+        rises_m = plan.elevation_m + plan.obstacle_m - ndimage.minimum_filter(plan.elevation_m, 3)
+        is_flat &= ndimage.maximum_filter(rises_m * is_floor, 3) <= 0.1
         assert is_flat.sum() > 50
         assert is_free[is_flat & (plan.verdicts == Verdict.FLAT)].all()
         is_unknown = (is_flat & ~plan.is_verified) | (spaces == Space.UNKNOWN)
