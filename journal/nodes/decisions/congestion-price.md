@@ -133,3 +133,8 @@ It receives 1.5 passes, at half of the tablet's radio. What stands in the way:
 - **Admission control is not tight in a mission.** From 240 to 300 s, views spent 11 to 25 s in the mesh at the p90, and the intake fell from 9.1 to 6.5 kB/s while the price rose to 2,200.
   It was 4.4 kB/s at 310 s, with tiles still waiting: a shard's demand counts for twice its last wait, so the price falls too slowly at the end.
 - **Conflict queries are a fifth of all hops.** Most name openings that the map does not cover, and get no reply. They cannot wait, since the frames that prove a collapse expire.
+
+## Hot tiles
+
+With 50 scouts on 18 tiles, the new batches had 2.1 to 2.3% of their deltas refused, and 3.1% at a higher price, against a limit of 2%. The remainder of one refused delta then waited
+98 s as a small gain. A site so crowded that over 16 scouts see each tile now asks for grants, which gave 0 to 0.9% on four seeds, and a refused delta's remainder is written at once.

@@ -62,7 +62,8 @@ class PendingTile:
 
     @property
     def min_novelty_m2(self) -> float:
-        return _MIN_FINAL_NOVELTY_M2 if self.is_backlog or self.is_final else MIN_NOVELTY_M2
+        is_due = self.is_backlog or self.is_final or self.replaces
+        return _MIN_FINAL_NOVELTY_M2 if is_due else MIN_NOVELTY_M2
 
 
 @dataclass(slots=True)

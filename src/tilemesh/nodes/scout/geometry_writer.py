@@ -16,6 +16,9 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.messages import Outcome, Quality
 
 _BASE_CACHE_BYTES: Final = 48_000
+_VISIBLE_TILE_COUNT: Final = 16
+_CROWD_COUNT: Final = 16
+"""Fewer scouts seldom write a tile at once, so a refusal costs less than all the grants."""
 _REMAINDER_M2: Final = 3.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
 
@@ -33,6 +36,10 @@ class GeometryWriter(TileWriter[Delta]):
         quality = Quality.GEOMETRY if context.plan.base == "fetched" else Quality.EVIDENCE
         reader = TileReader(context, directory, self.versions, quality, _BASE_CACHE_BYTES)
         super().__init__(context, directory, reader)
+        plan = context.plan
+        viewer_count = len(plan.scout_ids) * min(1.0, _VISIBLE_TILE_COUNT / plan.grid.tile_count)
+        self._is_crowded = viewer_count > max(plan.max_base_age, _CROWD_COUNT)
+        """So many scouts see each tile that their writes could outdate each other's bases."""
         self._evidence = evidence
         self._forecast = forecast
         self._revalidator = revalidator
@@ -51,7 +58,7 @@ class GeometryWriter(TileWriter[Delta]):
         pending = self._evidence.pending[tile]
         needs_grant = self._needs_grant(is_rebase=bool(pending.replaces))
         # Scouts that land together all write their small gains of a hot tile at once.
-        needs_grant |= write_class is WriteClass.REDUNDANT
+        needs_grant |= write_class is WriteClass.REDUNDANT or self._is_crowded
         priority = write_class.write_priority + min(
             90, int(2 * self._forecast.predict_gain(tile, pending))
         )
@@ -105,5 +112,6 @@ class GeometryWriter(TileWriter[Delta]):
         if pending.is_backlog:
             pending.is_backlog = self._evidence.is_worth_writing(pending)
             return pending.is_backlog
-        remainder_m2 = 0.0 if pending.is_final else min(_REMAINDER_M2, before_m2 / 2)
+        is_due = pending.is_final or pending.replaces
+        remainder_m2 = 0.0 if is_due else min(_REMAINDER_M2, before_m2 / 2)
         return after_m2 >= max(pending.min_novelty_m2, remainder_m2)

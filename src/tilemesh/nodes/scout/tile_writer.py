@@ -5,7 +5,8 @@
 
 A delta whose acknowledgement is withheld frees its tile for later evidence; see `WithheldWrites`.
 
-A read asks for a grant only where writers compete: for a rebase, a small gain or `send_redundant`.
+A read asks for a grant only where writers compete: for a rebase, a small gain, a crowded site
+or `send_redundant`.
 A delta whose outcome is unknown is never dropped or changed. Writes that start together share their
 packets. After a timeout, one of them probes the shard and the others wait for its answer, and a
 payload is repeated only when the leader asks for it: so congestion lowers the load.

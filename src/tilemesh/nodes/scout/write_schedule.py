@@ -246,7 +246,8 @@ class WriteSchedule:
         for candidate in candidates:
             age_s = now - candidate.pending.mean_seen_s
             gain_m2 = _TYPICAL_GAIN_M2 * (candidate.gain_m2 / _TYPICAL_GAIN_M2) ** _GAIN_EXPONENT
-            paid_kb = gain_m2 * age_s / price if age_s < _MAX_WAIT_S else math.inf
+            has_paid = age_s >= _MAX_WAIT_S or candidate.pending.replaces  # A rebase paid before.
+            paid_kb = math.inf if has_paid else gain_m2 * age_s / price
             if paid_kb >= _JOIN_FRACTION * _TILE_COST_KB:
                 selected.append(candidate)
                 surplus_kb += paid_kb - _TILE_COST_KB
