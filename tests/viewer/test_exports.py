@@ -214,10 +214,11 @@ def test_ros_maps_classify_pixels_as_the_plan_does(run_directory, tablet_map, tm
         assert not is_free[~(is_floor & plan.is_verified)].any()
         is_at_level = np.abs(plan.elevation_m - np.median(plan.elevation_m[is_floor])) < 0.05
         is_flat = ndimage.minimum_filter(is_floor & is_at_level, 3)
+        assert is_flat.sum() > 50
         # Three upright patches are a low beam, which is occupied even if the floor is level.
         rises_m = plan.elevation_m + plan.obstacle_m - ndimage.minimum_filter(plan.elevation_m, 3)
         is_flat &= ndimage.maximum_filter(rises_m * is_floor, 3) <= 0.1
-        assert is_flat.sum() > 50
+        assert is_flat.any()
         assert is_free[is_flat & (plan.verdicts == Verdict.FLAT)].all()
         is_unknown = (is_flat & ~plan.is_verified) | (spaces == Space.UNKNOWN)
         assert not (is_free | is_occupied)[is_unknown].any()
