@@ -43,3 +43,7 @@ Every interval of 20 ms waited for the slowest of 1,001 nodes. That run could al
 
 A node that is left behind counts as stalled for the delay of its commands or of its next call. A long call is usually free by that measure: a frame that takes 10 ms of
 a core is charged about 120 ms of the drone's chip, in which the node could do nothing anyway. `run` on one host still waits for every node.
+
+## The second question
+
+Do the same eight hosts hold real time with these changes, and is the run's audit clean after one host's power loss?
