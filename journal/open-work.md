@@ -2,69 +2,69 @@
 
 What is missed, untried or newly found, worst first. [Known issues](../docs/known-issues.md) has the users' view.
 
+## The next gain
+
+**The top shards start late, and that now decides `field`.** Floors whose shards start in time are usable 13 to 22 s after they are seen. The last shard first commits 18 to 68 s after its scouts or
+replicas arrive, because five of its eight first voters are at the entrance and each quorum round takes 2 to 7 s. The same cause fails 116-byte frames, 50% loss, one channel and `field-hardware`, and
+failover. See [first voters](replication/decisions/first-voters.md) and the untried designs in [failover rounds](replication/decisions/failover-rounds.md#untried). `benchmarks.shard_outages`, `feed_lag` and
+`time_breakdown` measure it.
+
 ## Wrong answers and losses that remain
 
-1. **Verified floor has errors.** In 77 new hazard buildings, 31 of 268,652 verified pixels were partly over a drop, 88 beside an unmarked one, and 18 of
-   2,259 routes passed a drop without a warning. They lie at grating edges and hole corners. Lone rods are unmeasured (`--rod-count`), and a
-   margin that landed later is not in these figures. Routes do not use that margin. See [verified floor](model/decisions/verified-floor.md).
-2. **Pose errors of 0.5 m and 5 degrees in flight** go unnoticed in 14 of 114 flights. Two restarted scouts that verify each other do not check the
-   floor, and far floors and bays are not compared. With over three floors, a restarted witness of a collapse stays unverified, so the fallen floor can stay drawn;
-   the discount for a collapse rests on one test. Untried fixes are in [unique matches](localization/decisions/unique-matches.md#what-remains).
-3. **"Observed at T" holds for 85% of a tile's surface.** After one collapse, 4.6 of 49.6 m² of fallen floor were still drawn in tiles that counted as seen.
-4. **A move of 0.1 m** is found on 96% of its area, but on 86% under drift, where one face of nine was wholly missed (not traced). Sunken floor can be drawn as
-   a rise around it. No notice announces it; `field.replacements.list_moved_keys` is the input for one.
-5. **Two old disks can still elect a short log,** if they hold an earlier configuration with two members in sync and their quorum missed the later ones.
-   [The independent check](testing/decisions/check-of-the-redesigns.md#two-arguments) reproduced the loss on three of three seeds. Refusing it costs an operator's recovery
-   after each power cut on two copies; safety should win. Three-replica swarms never withhold acknowledgements, which is wrong once later sorties bring replicas.
-6. **Storage:** a hole in the redo log together with damage to the database's first page loses entries that parity sometimes kept. The owner's identity is in
-   the redo frames' checksums, but not in the rows'. The annotations' salvage still parses `integrity_check`.
-7. **Clocks:** launch beacons exist only on the hardware API. `tilemesh node` still takes the launch's moment from the system clock, a host with a fast clock moves
-   the others forward, and a first boot within 30 s with exact odometry counts as a launch. "Resume or new launch" is an argument, not a question on the page.
-8. **Unverified floor has more errors than white floor had,** since the guesses are gone: its test bounds are four and seven times as high. It is no longer called walkable.
-9. **No second reader yet:** the two undecidable pose cases in [unique matches](localization/decisions/unique-matches.md#what-remains); the independent check's own fixes; the
-   changed tests of progress, launch ids and the input readers. Several hosts were not flown under faults after launch ids.
+1. **Verified floor** had 4 unsafe pixels of 283,442, in 2 of 100 buildings, at slits of 25 mm under a slab. No verified stretch of 2,889 routes was unsafe. Three later changes to it were not measured on those buildings.
+   **Unverified stretches now cross a drop in 27 routes, against 3;** not traced. See [evidence against gaps](model/decisions/evidence-against-gaps.md).
+2. **A turn of 5 degrees in flight** goes unnoticed in 95 of 305 cases, and 0.3 m with 3 degrees in 63. The radius covers neither. Steps of 0.5 m with 5 degrees were all found, on the flights that guided the design.
+   Bays over 12 m away are not compared after a restart. A sortie from a blank checkpoint writes uncorrected, although another tablet has a map. See [pose steps](localization/decisions/pose-steps.md).
+3. **A move of 0.1 m** is found on 92% of its area under drift, on one face only 21%, and sunken floor on 74%. Untried: the replica adds the step to its exact distance. Walls and ceilings hold "observed at T" for 85% only.
+4. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a rollback of every copy, or of a replica together with a tablet's or a launch disk, can still lose deltas. Both lie outside the fault model. An automatic epoch would cover them.
+5. **Incidents:** deltas of a sortie's first half are lost if every tablet is cut off from then on. A late or wiped tablet gets no earlier logs. A recovery within one launch does not read the archive. Read but not reproduced:
+   a tablet that cannot write its archive stops writes, and an archive that ends in uncommitted entries can branch a checkpoint. One saved marker ended deleted with no recorded request; a broken connection is the likely cause, but unproven.
+6. **Storage:** the owner is not in the rows' checksums. An upgraded database is not salvaged without its first page.
+7. **Clocks:** `tilemesh node` takes the launch's moment from the system clock, and a fast host makes the others skip time. Launch beacons exist only on the hardware API, which the adapters should use. "Resume or new launch" is not on the page.
 
 ## Missed targets
 
+Most are single simulated runs.
+
 | Target | Result |
 |---|---|
-| `field` usable in 165 s | 210 s in the median of six seeds, of which the flight takes 184 s; see [the runs](measurement/decisions/field-after-the-redesigns.md). Seeds 2701 and 2703 have no final result |
-| 80% of `field-demo` verified 60 s after it is usable | 61 to 64%. Untried: summing sweeps across scouts, a flight pattern for stairs |
-| A route verified within 60 s of the tap | 2 of 6 taps. On `field`, verification starts only once the map has stopped growing, and is unmeasured |
-| Routing state at 1,000 drones within 1.3 times that at 240 | 1.47 times. Control bytes are 1.01 times |
-| Less source in `viewer/`, `model/sampling/` and the readers | +843, +357 and -159 lines. Registers, verification and moved surface are larger than the rules that they replace. Storage grew by 560 |
-| Control messages within 50 ms on a full link | 33 to 100 ms: two host intervals and one burst |
+| `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | See [the time breakdown](measurement/decisions/time-breakdown.md). Today's packets alone need 24 MB; appends and their replies are 34% of all hops |
+| `field-demo` in 55 s | 45 to 65 s on eight seeds. Earlier runs of 80 to 100 s are not traced |
+| `field-1000` in 310 s, within 45 s of explored | 325 s and 68 s, on one seed. Three relays reach the tablet, and the price falls too slowly at the end. Conflict queries are a fifth of the hops |
+| 1,001 processes in real time | 0.77 on one host; [over 40% stalls on eight](runtime/decisions/thousand-processes.md), with a clean audit after a power cut |
+| 116-byte frames, 50% loss, one channel, `field-hardware` | None was usable in time. Distant votes were made more reliable afterwards, and not flown again. `field-hardware` had no lost scout, and was explored at 220 s |
+| Failover in 10 s, 20 s at worst | 13.5 s and 36 s before the last changes |
+| Intake of 14 kB/s, views under 10 s at four times the load | 13.1 to 13.9 kB/s on the bare mesh, stable under overload; p90 19.7 s |
+| `pollard-dropout` drained in 90 s | No run drained. Backlog and `send_redundant` writes are not priced |
+| Routing state 1.3 times; control within 50 ms | 1.44 times. Under saturation, longer sessions raised control's p99 from 1.2 to up to 2.9 s, and lowered fairness |
+| Real buildings within twice the planned flight plus 20 s | Duplex, house and tunnel pass. The fire station takes 80 s against 76. **The sample garage has become slower:** 300 s or more against 234, with a limit of 281; not traced. All were flown before verification was started earlier among rooms |
+| No reachable space is left | A door at a corridor's end can wait: one generated office took 348 s, against 177 before. Boxes of over 110,000 cells have only sectors. Gossip among rooms costs five times the air |
+| 80% of `field-demo` verified; a route within 60 s | 54 to 60%, down from 61 to 64 with the stricter evidence; 2 of 4 taps. Summing across scouts would add 8 to 18 points |
+| Five tablets delay the first by 10% | None on `field-demo`; 155 to 210 s on a tower, with 3.3 times the feed's bytes |
+| A resurvey 20% faster | 130 s against 90. Nothing sends scouts to the last unobserved tiles |
+| Less source in `viewer/` and `model/sampling/` | Both have grown |
 
-## The mesh and the feed
+## Not built, or never flown
 
-- No admission control for scouts' reads and writes. Credit limits only views.
-- Scouts' memory is the hidden limit of `field`, and the cheap missions do not show it: [transit evidence](nodes/decisions/transit-evidence.md). Fly `field` after any new store on a scout.
-- `field-1000` had 193 of 200 shards committing at 200 s, and was not flown until usable. One channel, 50% loss, 116-byte frames, `pollard` and `pollard-dropout` were not flown on this code.
-- [First witnesses stay near the entrance](replication/decisions/first-voters.md), so each upper shard's first election crosses the building.
-- Scouts' writes, the feed, registers, gap repair and tasks do not use the request layer. `raft/`, `service.py` and `nodes/` still compare ids with `replica_count` or `TABLET_ID`.
-- Two tablets have run only in the registers' search, never with the feed. `collect` does not merge their observation times.
-- Deploying drones still send beacons. A new leader sends its first tiles whole, with appearance.
+- **Incident:** overlapping sorties, sorties under `plan` or on hardware, a sortie's region, the changes since a chosen sortie, scouts that come home, recall. Not flown: `incident` and `incident-demo` whole, 35 browsers, further tablets
+  on several hosts, a mesh's further entrances. See [the design](runtime/decisions/incident.md).
+- **Findings:** the thermal sensor, people and voids, their list, and the handover PDF. [Coordinates, GIS exports and TAK](tablet/decisions/map-coordinates.md) exist, and findings must be added to them.
+- **Adapters:** nothing.
+- **Not flown on this code:** `field` until legible or detailed, with two floors destroyed, or on real processes; `pollard`; the cell map with `far_reading = "none"` or a collapse.
 
-## Stalls and failing search seeds
+## Stalls and failing seeds
 
-- `testbed.faults.search --tall --seeds 7102`: after a collapse, the upper relays stay apart.
-- `--compound --seeds 9770007`, `9770012` and `9770037` stall, as does about one overlapping outage in four, also at dc459b5: the next fault comes before a silent voter is dropped.
-- After most collapses in low buildings, acknowledgements stay withheld for good. The run's summary says only "unanswered".
-- `field-demo` was usable only after 80 to 100 s on a few seeds; not traced.
-- `--seeds 9510002` acknowledged no delta. With the search's 8 x 6 pixels, a third of restarted scouts stay unverified.
-- If all drones of a tiny planned mission are down for its first 7 s, two scouts can offer their points to different replicas for ever, and the map never starts.
-- Identical floors keep a restarted scout unverified, which may affect `pollard`. One scout collided 0.4 s after its restart (four floors, seed 75).
-- `withheld_floors` can linger after the replicas have spread. The page hides the losing one of two concurrent priority regions.
-- A ROS map test at `at_s=65` found a flat unverified pixel that was not unknown; not investigated.
+- **A later sortie can write nothing,** if little is mapped near its entrance: `python -m testbed.independent.incident_search 402 1 --mode run`, and 404.
+- `testbed.faults.search --tall --seeds 7102`: a deploying relay takes a relay without an uplink for contact. `--seeds 9510002`: three scouts with 8 x 6 pixels restart at 1.3 s, and never verify.
+- If all scouts restart before the first write in a building of three floors or more, the map starts much later: 112 of 594 sound pairs verify each other, against 524. The fault searches have not run on new seeds since.
+- A shard that loses four first voters at once needs the operator. A restarted relay's cold start fails on 6 of 100 seeds.
+- The summary calls destroyed and expired scouts "lost", and diagnosed a late `field-hardware` as "inaccurate". A marker may have any z.
 
 ## Tests and manual
 
-- Two network tests pass on only about five of eight random sequences, as at dc459b5. The zero limits of `test_map_safety.py` can fail after any change to flights.
-- The planned 16 x 12 restart test is weaker: one of its four scouts verifies its pose, where all used to write.
-- `test_hot_tiles[16-false]` is at its limit of 2% refusals. The search for `drop_slow_member` catches it on few seeds, and takes minutes if its first one misses.
-- The stairs that are seen edge-on no longer make a scout lost in their test, but nothing was aimed at that cause.
-- `test_messages.py` admits up to 2 kB of surface points that restarted scouts exchange, as an exception to "no samples leave a drone".
-- In one CI run of `field_faults.toml`, a replica hit a slab while climbing, as the third of five to be destroyed. The test now requires only safety, and a report of the stall, if
-  that happens; it should still require progress of the shards that keep a quorum. Whether replicas collide more often than at dc459b5 is unmeasured.
-- Many test files are still named after incidents. The manual's pictures show the page before verified floor, and most figures in `docs/performance.md` and
-  `docs/guarantees.md` other than `field`'s are of earlier code.
+- **Weaker than before, and not restored:** the thin-hazard flight needs 190 s for the 40% that it reached in 130 s (seed 5 is an expected failure at 130 s); two occupancy tests and the ROS export test; the sortie test's recall; the 16 x 12
+  restart test; the bounds of unverified floor. Tests of double restarts now expect a recovery.
+- **No second reader:** those of verified floor, the feed's three changed tests, the `same_floor` in the search's `slow_applies`, and the undecidable cases in `pose-steps.md`, `rivals.md` and `far-readings.md`.
+- **Fragile:** flights in `tests/exploration` and `test_map_safety.py` flip with any change to the flight, and two expected failures there now pass by chance. The planted `accept_earlier_nonce` is caught by 1 of 31 seeds. The slow-channel
+  mission, the released driver on channels, and `test_host_faults.py` each failed once on a loaded host, with no cause found.
+- Many test files are named after incidents. The manual's pictures are old, and so are most figures in `docs/performance.md` and `docs/guarantees.md`.

@@ -47,3 +47,16 @@ a core is charged about 120 ms of the drone's chip, in which the node could do n
 ## The second question
 
 Do the same eight hosts hold real time with these changes, and is the run's audit clean after one host's power loss?
+
+## Second answer: it survives, but does not hold real time
+
+Seed 3201 of 65a4e535 flew for 400 s on eight new hosts. One lost its power at about 200 s, and was started again at once.
+
+- **The audit was clean:** 28,523 acknowledged deltas, none lost, and no violation. The power cut caused no false outage.
+- **Nodes stalled for 44% of the time on the air's host, and for 38 to 54% on the others,** with 32 to 46% of the processor time in use. The changes above have therefore shown no gain
+  as a whole. The swarm also did more than in the first run, since its flight had become faster, and the hosts were others.
+- So the run is invalid as a measurement, and its map had 30% of what the scouts saw. 26 drones hit the building, against 3 in the first run. Probably a drone that skips time flies on
+  without frames, which shared passages make worse; that is not traced. The simulator's `field` has no such collisions.
+
+I did not profile this run. By the first profile, the air's host is serial: it wakes its own 126 nodes, decodes seven requests, runs the air and encodes seven replies, while all others wait.
+Untried: a host that runs only the air; one interval of pipelining between hosts; an air that is split by channel. Until then, one host with 32 cores is the better way to run it, since it slows down instead of skipping time.
