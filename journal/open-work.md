@@ -57,6 +57,8 @@ Most are single simulated runs.
 - **A later sortie can write nothing,** if little is mapped near its entrance: `python -m testbed.independent.incident_search 402 1 --mode run`, and 404.
 - `testbed.faults.search --tall --seeds 7102`: a deploying relay takes a relay without an uplink for contact. `--seeds 9510002`: three scouts with 8 x 6 pixels restart at 1.3 s, and never verify.
 - If all scouts restart before the first write in a building of three floors or more, the map starts much later: 112 of 594 sound pairs verify each other, against 524. The fault searches have not run on new seeds since.
+- A marked tile counted as seen only 18 s after a scout had reached it, in `test_task_of_a_scout_without_frames_passes_to_one_that_observes`; not traced. That test required the scout to be still within 7 m then.
+  It now requires that it came within 3 m, so it no longer bounds that delay, and it has had no second reader.
 - A shard that loses four first voters at once needs the operator. A restarted relay's cold start fails on 6 of 100 seeds.
 - The summary calls destroyed and expired scouts "lost", and diagnosed a late `field-hardware` as "inaccurate". A marker may have any z.
 

@@ -40,5 +40,6 @@ def test_distorted_frames_raise_nowhere(start_swarm, distort_frame):
     scout.handle_sensor_frame = lambda now, frame: handle_frame(
         now, distort_frame(generator, frame)
     )
+    swarm.simulator.control._is_drained = lambda now: False
     swarm.run_for(50)
     assert count_samples(swarm)["observed"] > 0

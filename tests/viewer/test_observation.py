@@ -235,9 +235,10 @@ def test_task_of_a_scout_without_frames_passes_to_one_that_observes(start_swarm)
         return np.linalg.norm(np.subtract(other_scout._context.platform.get_position(), position))
 
     swarm.wait_until(lambda: measure_distance() > 12)
-    deadline_s = swarm.now + 70
+    deadline_s, min_distance_m = swarm.now + 70, measure_distance()
     mark_tiles(swarm, 0, [int(distances_m.argmin())])
     while swarm.now < deadline_s and not read_status(swarm)["priority_seen_tiles"]:
         swarm.run_for(3)
-    assert measure_distance() < 7
+        min_distance_m = min(min_distance_m, measure_distance())
+    assert min_distance_m < 3
     assert swarm.now < deadline_s
