@@ -28,12 +28,12 @@ Most are single simulated runs.
 
 | Target | Result |
 |---|---|
-| `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | See [the time breakdown](measurement/decisions/time-breakdown.md). Today's packets alone need 24 MB; appends and their replies are 34% of all hops |
+| `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | [210 s in the median of nine seeds, and 265 s at worst](measurement/decisions/time-breakdown.md), explored at 162 s; p99 19 s. **The lag and the p99 have grown** with the faster flight. Today's packets alone need 24 MB; appends and their replies are 34% of all hops |
 | `field-demo` in 55 s | 45 to 65 s on eight seeds. Earlier runs of 80 to 100 s are not traced |
 | `field-1000` in 310 s, within 45 s of explored | 325 s and 68 s, on one seed. Three relays reach the tablet, and the price falls too slowly at the end. Conflict queries are a fifth of the hops |
 | 1,001 processes in real time | 0.77 on one host; [over 40% stalls on eight](runtime/decisions/thousand-processes.md), with a clean audit after a power cut |
 | 116-byte frames, 50% loss, one channel, `field-hardware` | None was usable in time. Distant votes were made more reliable afterwards, and not flown again. `field-hardware` had no lost scout, and was explored at 220 s |
-| Failover in 10 s, 20 s at worst | 13.5 s and 36 s before the last changes |
+| Failover in 10 s, 20 s at worst | 16 s and 48 s in nine runs; 13.5 s and 36 s in three with the slower flight |
 | Intake of 14 kB/s, views under 10 s at four times the load | 13.1 to 13.9 kB/s on the bare mesh, stable under overload; p90 19.7 s |
 | `pollard-dropout` drained in 90 s | No run drained. Backlog and `send_redundant` writes are not priced |
 | Routing state 1.3 times; control within 50 ms | 1.44 times. Under saturation, longer sessions raised control's p99 from 1.2 to up to 2.9 s, and lowered fairness |

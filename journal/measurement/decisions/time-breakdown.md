@@ -6,7 +6,62 @@
 "planned flight" is a real flight that knows the building. One pass of views is the tablet's air time for each tile once, at 30% loss; it can overlap the flight.
 
 **Method.** Motion comes from the true trajectories, and a drone's floor is the one on which it stayed longest. Destroyed drones are left out. Computing is the charged operations, and sending and receiving are the
-charged air time; both overlap the flight. The last table but one covers the time until 90% of the floors are usable. No disk call takes mission time, since only the chip and the radio are modelled.
+charged air time; both overlap the flight. The table of percentages covers the time until 90% of the floors are usable. No disk call takes mission time, since only the chip and the radio are modelled.
+
+## `field` with shared passages, cheaper links and the congestion price
+
+Seed 3201 at 98b3f7c9, simulated: 1.7 to 1.9 times the limit.
+
+| Usable, s | Explored, s | Planned flight, s | One pass of views, s of air | MB |
+| --- | --- | --- | --- | --- |
+| 200 | 170 | 131 | 11.9 | 50 |
+
+| Phase, s | Count | Half | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Drones launched | 218 | 30 | 54 | 60 |
+| Replicas landed | 42 | 86 | 132 | 164 |
+| Shards committing | 48 | 92 | 144 | 154 |
+| Scouts on their floor | 176 | 108 | 138 | 162 |
+| Scouts first acknowledged | 176 | 116 | 154 | 188 |
+| Floors explored | 12 | 135 | 162 | 170 |
+| Floors usable on the tablet | 12 | 170 | 195 | 200 |
+
+| Geometry delta, s | Median | 90% | 99% |
+| --- | --- | --- | --- |
+| First seen to submitted | 12.8 | 39 | 81 |
+| Submitted to acknowledged | 2.4 | 5.5 | 19.0 |
+| Acknowledged to on the tablet | 7.2 | 27 | 67 |
+
+| % of 195 s | Computing | Sending | Receiving | Before launch | In transit | Moving on its floor | Still |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Scouts | 25 | 0.8 | 4.6 | 18.5 | 35 | 46 | 0.2 |
+| Replicas | 8.5 | 11.6 | 11.4 | 3.0 | 36 | 6.3 | 55 |
+| Busiest relay | 11.8 | 23 | 22 | 5.4 | 13.1 | 2.3 | 79 |
+| Tablet |  | 4.7 | 18.2 |  |  |  |  |
+
+The last floor is the top one: its scouts arrive at 136 s in the median, and its last relay lands at 164 s. Each floor reaches the tablet 18 to 47 s after it is seen, and the machines still mostly wait.
+
+Nine seeds that nobody had tuned on, one run each, with clean audits. A cell is usable, explored, and MB until the run's end, 30 s after usable:
+
+| Seed | Before, 3d04f1ae | 98b3f7c9 | c2d85811: elections start earlier |
+|---|---|---|---|
+| 3201 | 245; 199; 59 | 200; 170; 50 | |
+| 3202 | | 185; 162; 46 | |
+| 3203 | | 180; 142; 48 | |
+| 3204 | | 210; 168; 48 | |
+| 3205 | | 215; 158; 54 | |
+| 3206 | | 195; 150; 50 | |
+| 3207 | 230; 184; 55 | 265; 165; 74 | 220; 166; 58 |
+| 3208 | 225; 188; 55 | 220; 145; 62 | 205; 144; 58 |
+| 3209 | 240; 203; 51 | 250; 169; 65 | 230; 168; 55 |
+
+The last column repeats the three slowest seeds of the one before it, so part of its gain over that is chance.
+
+**The flight has become about 30 s faster, and the tablet only 10 to 20 s.** On the last three seeds, the lag grew from between 37 and 46 s to between 54 and 63 s, and the acknowledgements' p99 from between 7 and 15 s to between 16 and 35 s.
+The tuning seeds were explored in a median of 142 s, and these in 162 s.
+
+**What stands in the way.** In the nine runs, a shard first committed 8 s after waking in the median, 26 s at the p90 and 84 s at worst. A lost member cost 16 s in the median and 48 s at worst, in 97 outages.
+Both are quorum rounds across the building, which now fall into the peak of the traffic.
 
 ## `field` before the work on speed
 
