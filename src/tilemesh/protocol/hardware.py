@@ -23,6 +23,15 @@ from tilemesh.protocol.radio import TrafficClass as TrafficClass
 MAX_YAW_RATE_RAD_S: Final = math.pi
 
 
+class Detection(NamedTuple):
+    """A person that a driver's own detector has found in a frame."""
+
+    box: tuple[float, float, float, float]
+    """Left, top, right and bottom, as shares of the depth image's width and height."""
+    confidence: float
+    """From 0 to 1."""
+
+
 @dataclass(frozen=True, slots=True)
 class SensorFrame:
     """One posed colour and depth image. Camera axes are x right, y down, z forward."""
@@ -39,6 +48,10 @@ class SensorFrame:
     """fx, fy, cx, cy. Pixel (row, column) looks along ((column - cx) / fx, (row - cy) / fy, 1)."""
     range_m: float
     """Maximum Euclidean length of a ray."""
+    thermal: NDArray[np.float32] | None = None
+    """(rows, columns) degrees Celsius, of any size, with the view of `depth`. NaN: no reading."""
+    detections: tuple[Detection, ...] | None = None
+    """None if the driver ran no detector of its own on this frame."""
 
 
 class FlightPhase(IntEnum):
