@@ -187,9 +187,10 @@ def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
     assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
 
 
-def test_scouts_correct_a_placement_error_before_they_write(tmp_path):
+@pytest.mark.parametrize("tablets", [KEYS["tablets"], []], ids=["checkpoint", "blank checkpoint"])
+def test_scouts_correct_a_placement_error_before_they_write(tmp_path, tablets):
     sortie = {**list_sorties([7200], [1])[0], "placement_error_m": 0.5, "placement_error_deg": 5}
-    keys = {"duration_s": 7260, "tablets": KEYS["tablets"], "sorties": [sortie]}
+    keys = {"duration_s": 7260, "tablets": tablets, "sorties": [sortie]}
     directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, *FULL_SENSOR, **keys)
     plan = directory.read_plan().list_sorties()[1]
     for name in plan.list_names(plan.scout_ids):

@@ -82,7 +82,10 @@ class Sortie(msgspec.Struct, frozen=True):
     """It follows the epochs that earlier sorties may have used, whether or not they did."""
     checkpoint_digest: int = 0
     has_map: bool = False
-    """Whether the checkpoint has surface, against which the drones correct their placement."""
+    """Whether any tablet has surface, against which the drones correct their placement.
+
+    The checkpoint may be blank all the same, and that tablet then restores the map in flight.
+    """
 
 
 def count_sortie_epochs(replica_count: int) -> int:

@@ -121,7 +121,7 @@ def _prepare_sortie(mission: Mission, idle_since_s: float) -> None:
     blank = [TileCheckpoint(Origin(tile)) for tile in range(plan.grid.tile_count)]
     checkpoint = max(candidates, key=lambda c: sum(t.origin.version for t in c), default=blank)
     digest = compute_checkpoint_digest(tile.origin for tile in checkpoint)
-    has_map = any(tile.snapshot for tile in checkpoint)
+    has_map = any(tile.checkpoint.snapshot for tiles in rebuilt.values() for tile in tiles)
     sortie = replace(plan.sortie, checkpoint_digest=digest, has_map=has_map)
     mission.plan = plan = replace(plan, sortie=sortie)
     for node_id, tiles in rebuilt.items():
