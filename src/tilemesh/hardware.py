@@ -2,11 +2,12 @@
 
 from abc import ABC, abstractmethod
 from pathlib import Path
-from typing import get_args
+from typing import TYPE_CHECKING, Any, get_args
 
+from tilemesh.protocol.devices import Clock, Devices, FlightController, Radio, Sensor
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.hardware import Detection, FlightPhase, FlightState, SensorFrame
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.radio import (
     EVERY_NODE,
     RadioCommand,
@@ -18,13 +19,12 @@ from tilemesh.protocol.radio import (
     SendReport,
     Tune,
 )
-from tilemesh.runtime.deployment.udp_radio import UdpRadio
 from tilemesh.runtime.launch.device_host import DeviceHost
 from tilemesh.runtime.launch.files import LaunchFiles
 from tilemesh.runtime.launch.membership import LaunchCommand, LaunchError
 from tilemesh.runtime.node_files import claim_node_files, lock_node_files
+from tilemesh.runtime.node_kernels import load_node_kernels
 from tilemesh.runtime.options import TabletHook
-from tilemesh.runtime.processes.warm_up import load_node_kernels
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.software_transceiver import (
     BROADCAST,
@@ -36,14 +36,22 @@ from tilemesh.runtime.software_transceiver import (
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.viewer.endpoint import Endpoint, create_endpoint
 
+if TYPE_CHECKING:
+    from tilemesh.runtime.deployment.udp_radio import UdpRadio
+
 __all__ = [
     "BROADCAST",
     "EVERY_NODE",
+    "Clock",
+    "Detection",
+    "Devices",
     "Endpoint",
+    "FlightController",
     "FlightPhase",
     "FlightState",
     "Hardware",
     "LaunchError",
+    "Radio",
     "RadioCommand",
     "RadioEvent",
     "ReceivedFrame",
@@ -53,6 +61,7 @@ __all__ = [
     "SendOutcome",
     "SendReport",
     "SendResult",
+    "Sensor",
     "SensorFrame",
     "Transmission",
     "Tune",
@@ -63,8 +72,17 @@ __all__ = [
 ]
 
 
+def __getattr__(name: str) -> Any:
+    """`UdpRadio` needs the simulated air, which no drone should have to load."""
+    if name != "UdpRadio":
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    from tilemesh.runtime.deployment.udp_radio import UdpRadio
+
+    return UdpRadio
+
+
 class Hardware(ABC):
-    """One drone's devices. Positions are estimates, in the mission's metres with z up."""
+    """A drone's `Clock`, `Sensor`, `FlightController` and `Radio` as one object."""
 
     @abstractmethod
     def get_time(self) -> float:
@@ -114,7 +132,7 @@ class Hardware(ABC):
 def run_node(
     directory: str | Path,
     name: str,
-    hardware: Hardware,
+    hardware: Devices | Hardware,
     *,
     viewer: Endpoint | None = None,
     launch: LaunchCommand | None = None,
@@ -143,16 +161,24 @@ def run_node(
         if launch == "new":
             raise ScenarioError(f'name is {name!r}; only tablet 0 can start a "new" launch')
         launch = "resume"
+    if isinstance(hardware, Devices) and not (is_tablet or (hardware.sensor and hardware.flight)):
+        raise ScenarioError(f"name is {name!r}; a drone's Devices need a sensor and a flight")
     files = LaunchFiles(run_directory, plan, node_id)
     if files.record is None or files.record.replaced_launch_id is None:
         claim_node_files(run_directory, files.get_plan(), (node_id,))
     load_node_kernels(plan)
     with lock_node_files(run_directory, plan, (node_id,)):
-        exchange = hardware.exchange_radio
-        if type(hardware).exchange_radio is Hardware.exchange_radio:
-            exchange = SoftwareTransceiver(node_id, plan, hardware, hardware.get_time).exchange
+        if not isinstance(hardware, Devices):
+            hardware = _split_hardware(hardware, node_id, plan)
         hook = _create_tablet_hook(viewer) if is_tablet else None
-        DeviceHost(run_directory, files, node_id, hardware, exchange, launch, hook).run()
+        DeviceHost(run_directory, files, node_id, hardware, launch, hook).run()
+
+
+def _split_hardware(hardware: Hardware, node_id: int, plan: MissionPlan) -> Devices:
+    radio: Radio = hardware
+    if type(hardware).exchange_radio is Hardware.exchange_radio:
+        radio = SoftwareTransceiver(node_id, plan, hardware, hardware.get_time)
+    return Devices(hardware, radio, hardware, hardware)
 
 
 def _create_tablet_hook(viewer: Endpoint | None) -> TabletHook:

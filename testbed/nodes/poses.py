@@ -53,5 +53,5 @@ def displace_odometry(swarm, node_id, frame_count, offset_m, yaw_deg=0):
 def measure_pose_error(swarm, node_id):
     platform = swarm.get_node(node_id)._context.platform
     driver = platform._platform
-    true_position = driver._carrier.motion.get_position(driver.now)
+    true_position = driver.flight.drone.motion.get_position(driver.now)
     return math.dist(platform.get_position(), true_position)

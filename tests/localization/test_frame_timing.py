@@ -5,8 +5,8 @@ import math
 import pytest
 
 from testbed.localization.flights import build_flight_world
+from testbed.runtime.platforms import create_drone_platform
 from tilemesh.localization.corrected_platform import CorrectedPlatform
-from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone
 
 
@@ -15,7 +15,7 @@ def assert_poses_stay_exact(*overrides, get_indices=lambda index: (index, index,
     plan = build_flight_world().create_mission_plan(b"")
     world = build_flight_world("duration_s=50", *overrides)
     for node_id in range(4, 8):
-        driver = NodePlatform("scout", "1", None, Drone(world, node_id), 0.0)
+        driver = create_drone_platform(Drone(world, node_id))
         platform, times_s = CorrectedPlatform(driver, plan, 0), world.get_frame_times(node_id)
         empty_count = 0
         for clock_index, frame_index, position_index in map(get_indices, range(len(times_s))):

@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 
 from testbed.localization.flights import build_flight_world, displace_scout
+from testbed.runtime.platforms import create_drone_platform
 from tilemesh.localization.corrected_platform import CorrectedPlatform
-from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone
 
 
@@ -17,7 +17,7 @@ def test_jump_between_exposure_and_delivery_is_undone(jump_m, delay_s):
     times_s = world.get_frame_times(node_id)
     jump_s = times_s[40] + 0.05
     displace_scout(world, node_id, jump_s, offset_m=offset_m)
-    driver = NodePlatform("scout", "1", None, Drone(world, node_id), 0.0)
+    driver = create_drone_platform(Drone(world, node_id))
     get_true_position = driver.get_position
     driver.get_position = lambda: tuple(get_true_position() + offset_m * (driver.now >= jump_s))
     platform = CorrectedPlatform(driver, world.create_mission_plan(b""), 0)

@@ -7,10 +7,10 @@ import numpy as np
 import pytest
 
 from testbed.localization.flights import DRIFT, build_flight_world, displace_scout, fly_scouts
+from testbed.runtime.platforms import create_drone_platform
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.localization.localizer import Localizer
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
-from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.world.motion.drone import Drone
 
 SCOUT_IDS = range(4, 8)
@@ -72,13 +72,13 @@ def test_arbitrary_depth_images_leave_the_pose_finite():
 def test_drone_holds_its_true_position_while_its_odometry_drifts():
     world = build_flight_world("sensor.pose_drift_m=0.04", "swarm.navigation=explore")
     plan, drone = world.create_mission_plan(b""), Drone(world, 4)
-    driver = NodePlatform("scout", "1", None, drone, 0.0)
+    driver = create_drone_platform(drone)
     platform, waypoint = CorrectedPlatform(driver, plan, 0), (11.0, 3.5, 1.6)
     platform.set_waypoint(waypoint, -2.4)  # Into the corner of the stairwell and the outer wall.
     while (t := drone.next_frame_s) < 149:
         driver.now = t
         platform.correct_frame(t, drone.pop_frame(t))
-        driver.flight_command(t)
+        driver.flight_command()
     assert math.dist(drone.motion.get_position(driver.now), waypoint) < 0.25
     assert math.dist(platform.get_position(), waypoint) < 0.15
     assert math.dist(driver.get_position(), waypoint) > 0.5

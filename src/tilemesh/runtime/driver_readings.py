@@ -10,7 +10,6 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import RadioEvent, Reception
-from tilemesh.world.arrays import convert_to_vector
 
 
 class ReadingFilter:
@@ -24,7 +23,7 @@ class ReadingFilter:
 
     def filter_position(self, position: Vector) -> Vector:
         if self._count_unless(np.isfinite(values := np.array(position, np.float64)).all()):
-            self._position = convert_to_vector(values)
+            self._position = tuple(values.tolist())
         return self._position
 
     def filter_state(self, state: FlightState) -> FlightState:

@@ -9,8 +9,8 @@ from tilemesh.runtime.delivery import DeliveryTracker
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.injector import Driver, FaultInjector
 from tilemesh.runtime.faults.targets import LeaderLoads
-from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.mission import Mission
+from tilemesh.runtime.node_loop import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.records import EndReason, FaultRecord, RunRecord, Telemetry
 
 _MIN_DRAINED_S: Final = 2 * TELEMETRY_INTERVAL_S

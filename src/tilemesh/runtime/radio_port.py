@@ -37,7 +37,10 @@ class CommandBatch(NamedTuple):
 
 
 class RadioPort:
-    def __init__(self, plan: MissionPlan, radio: RadioSection, seed: str) -> None:
+    def __init__(
+        self, plan: MissionPlan, radio: RadioSection, seed: str, slot_count: int = QUEUE_FRAMES
+    ) -> None:
+        self._slot_count = slot_count
         self.next_event_s = math.inf
         self.waiting_bytes = 0
         """Of the frames that the node has yet to handle."""
@@ -82,12 +85,12 @@ class RadioPort:
         return None
 
     def has_room(self) -> bool:
-        return self._queued_count < QUEUE_FRAMES
+        return self._queued_count < self._slot_count
 
     def reserve_slot(self, send: Send) -> None:
         """Count a frame against the transceiver's queue, until the node gets its report."""
         if not self.has_room():
-            raise LimitError(f"queued more than {QUEUE_FRAMES} frames in its transceiver")
+            raise LimitError(f"queued more than {self._slot_count} frames in its transceiver")
         is_broadcast, mask = send.recipient == EVERY_NODE, send.channel_mask
         length = len(send.frame) + (0 if is_broadcast else LINK_HEADER_BYTES)
         if length > self._radio.frame_bytes:

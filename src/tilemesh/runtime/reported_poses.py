@@ -4,14 +4,14 @@ import math
 from typing import Final
 
 import msgspec
+import numpy as np
 
+from tilemesh.protocol.capture import CapturePose
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
 from tilemesh.runtime.json_files import replace_file
 from tilemesh.runtime.line_files import LineWriter
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
-from tilemesh.world.arrays import convert_to_vector
-from tilemesh.world.motion.drone import Capture
 
 TRAJECTORY_HEADER: Final = "t,x,y,z,yaw_deg\n"
 _FLYING_INTERVAL_S: Final = 0.1
@@ -34,8 +34,8 @@ class PoseLog:
     def add_frame(self, t: float, frame: SensorFrame) -> None:
         """The scorer traces the frame's rays from this pose, as those of a level camera."""
         yaw_rad = math.atan2(frame.rotation[1, 2], frame.rotation[0, 2])
-        position, no_error_m = convert_to_vector(frame.position), (0.0, 0.0, 0.0)
-        capture = Capture(self._frame_count, float(t), position, yaw_rad, no_error_m, 0.0)
+        position, no_error_m = tuple(np.array(frame.position, float).tolist()), (0.0, 0.0, 0.0)
+        capture = CapturePose(self._frame_count, float(t), position, yaw_rad, no_error_m, 0.0)
         self._frame_count += 1
         self._captures.lines.append(msgspec.json.encode(capture))
         self._captures.flush()

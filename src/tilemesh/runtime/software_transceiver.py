@@ -107,7 +107,7 @@ class SoftwareTransceiver:
         """By sequence number."""
         self._events: list[RadioEvent] = []
 
-    def exchange(self, commands: list[RadioCommand]) -> list[RadioEvent]:
+    def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]:
         for command in commands:
             self._apply_command(command)
         for sequence, item in list(self._queue.items()):

@@ -15,9 +15,9 @@ from testbed.world.recording.captures import (
     open_world,
     render_lap,
 )
+from tilemesh.camera.lens import Lens
 from tilemesh.graphics.pinhole import compute_pixel_rays
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.lens import Lens
 
 LAP = render_lap()
 FINE_INTRINSICS = (110.0, 110.0, 79.5, 59.5)

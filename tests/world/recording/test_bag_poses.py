@@ -23,9 +23,9 @@ from testbed.world.recording.captures import (
     render_capture,
     write_tum,
 )
+from tilemesh.camera.trajectory import IDENTITY_POSE, interpolate_poses
 from tilemesh.evaluation.scoring.scorer import Scorer
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.trajectory import IDENTITY_POSE, interpolate_poses
 
 
 @pytest.mark.parametrize(

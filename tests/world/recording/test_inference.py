@@ -17,8 +17,8 @@ from testbed.world.recording.captures import (
     render_lap,
     write_tum,
 )
+from tilemesh.camera.trajectory import interpolate_poses
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.trajectory import interpolate_poses
 
 LAP = render_lap()
 OPENGL_AXES = Rotation.from_euler("x", np.pi)

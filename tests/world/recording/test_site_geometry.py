@@ -20,8 +20,8 @@ from testbed.world.recording.captures import (
     render_mesh,
     write_tum,
 )
+from tilemesh.camera.images import decode_image, normalize_depth
 from tilemesh.evaluation.scoring import Scorer
-from tilemesh.world.recording.images import decode_image, normalize_depth
 
 
 def render_slope(site, is_camera_tilted=False):

@@ -9,7 +9,7 @@ import time
 from contextlib import closing
 from dataclasses import replace
 from pathlib import Path
-from typing import Annotated, Final
+from typing import Final
 
 import msgspec
 
@@ -19,42 +19,26 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.hosts_file import Host
+from tilemesh.runtime.deployment.node_config import NodeConfig, list_addresses, load_config
 from tilemesh.runtime.deployment.shared_air import bind_listener
 from tilemesh.runtime.deployment.time_query import query_mission_time
 from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.flight_log import restore_position
-from tilemesh.runtime.json_files import read_versioned_json, write_private_json
+from tilemesh.runtime.json_files import write_private_json
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_files import claim_node_files, lock_node_files
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.launcher import bind_socket, run_nodes
-from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.processes.process_tools import raise_open_file_limit
 from tilemesh.runtime.processes.supervisor import Peers
-from tilemesh.runtime.records import FORMAT_VERSION, RunRecord
+from tilemesh.runtime.records import RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.radio.site import RadioSite
 from tilemesh.world.world import World
 
 _FLIGHT_TOLERANCE_M: Final = 0.01
-
-
-class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """`configs/NAME.json`, for one node or for all nodes of one host."""
-
-    format_version: int = FORMAT_VERSION
-    node_ids: tuple[int, ...]
-    key: bytes
-    start_unix_s: float
-    speed: Annotated[float, msgspec.Meta(gt=0)]
-    flight_checksum_m: float
-    """Each host plans the flights again; this shows whether it got the same ones."""
-    building_digest: str | None = None
-    hosts: tuple[Host, ...]
-    node_hosts: tuple[int, ...]
-    """Each node's index into `hosts`."""
 
 
 def plan_deployment(
@@ -107,17 +91,9 @@ def plan_deployment(
 
 
 def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
-    """Return a config and the run directory that contains it, once they prove to match."""
-    config = read_versioned_json(path, NodeConfig, FORMAT_VERSION)
-    directory = RunDirectory(path.resolve().parent.parent)
-    plan, scenario = directory.read_plan(), directory.read_scenario()
-    if config.key != plan.key:
-        raise ScenarioError(f"{path} and {directory.path}/plan.json are from different plans")
-    node_ids, host_indices = plan.node_ids, range(len(config.hosts))
-    if not config.node_ids or not set(config.node_ids) <= set(node_ids):
-        raise ScenarioError(f"{path}: node_ids must list ids from 0 to {node_ids[-1]}")
-    if len(config.node_hosts) != len(node_ids) or not set(config.node_hosts) <= set(host_indices):
-        raise ScenarioError(f"{path}: node_hosts must hold {len(node_ids)} indices into hosts")
+    """As `load_config`, for the planned launch: refuse one that has ended."""
+    config, directory = load_config(path)
+    scenario = directory.read_scenario()
     end_s = scenario.duration_s + scenario.drain_s
     if (late_s := time.time() - config.start_unix_s - end_s / config.speed) > 0:
         mission_s = query_mission_time(list_addresses(config), config.key)
@@ -184,14 +160,6 @@ def _compute_flight_checksum(world: World) -> float:
     """Return the sum of all nodes' coordinates at every tenth second."""
     times = range(0, int(world.scenario.duration_s) + 1, 10)
     return float(sum(world.flight_plan.get_positions(t).sum() for t in times))
-
-
-def list_addresses(config: NodeConfig) -> list[Address]:
-    """Return each node's host name and port."""
-    return [
-        (config.hosts[index].address, config.hosts[index].base_port + node_id)
-        for node_id, index in enumerate(config.node_hosts)
-    ]
 
 
 def _sync_files(mission: Mission, config: NodeConfig) -> None:

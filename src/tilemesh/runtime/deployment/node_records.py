@@ -14,7 +14,7 @@ import msgspec
 
 from tilemesh.protocol.mission import is_tablet_name
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
-from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
+from tilemesh.runtime.node_loop import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.records import CRASH_KINDS, OutageRecord, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.runtime.tablet_views import read_tablet_views

@@ -11,7 +11,8 @@ import numpy as np
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import RadioCommand, RadioEvent, Reception, Send
 from tilemesh.runtime.deployment.address_book import AddressBook
-from tilemesh.runtime.deployment.deployment import list_addresses, read_config
+from tilemesh.runtime.deployment.deployment import read_config
+from tilemesh.runtime.deployment.node_config import list_addresses
 from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, LaunchBeacon, encode_beacon

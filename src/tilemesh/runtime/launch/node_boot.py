@@ -1,71 +1,29 @@
-"""One boot of a node on a driver's devices, within one launch."""
+"""The driver loop on a driver's own devices: one boot of a node, within one launch."""
 
 import secrets
-from collections.abc import Callable
-from contextlib import ExitStack, closing
-from typing import Protocol
+from collections.abc import Mapping
+from typing import Any
 
-import msgspec
+from msgspec.structs import replace
 
 from tilemesh.nodes.factory import create_node
-from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import Disk, FlightState, SensorFrame
+from tilemesh.protocol.devices import Devices
+from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.protocol.radio import RadioCommand, RadioEvent
+from tilemesh.protocol.radio import QUEUE_FRAMES, RadioCommand
 from tilemesh.runtime.driver_readings import ReadingFilter
-from tilemesh.runtime.host import TELEMETRY_INTERVAL_S
-from tilemesh.runtime.line_files import LineWriter
+from tilemesh.runtime.launch.checked_devices import CheckedFlight, CheckedSensor
 from tilemesh.runtime.node_files import claim_node_files, open_node_disk
+from tilemesh.runtime.node_loop import NodeLoop
 from tilemesh.runtime.node_platform import NodePlatform
-from tilemesh.runtime.records import Counters, Telemetry
+from tilemesh.runtime.radio_port import RadioPort
 from tilemesh.runtime.reported_poses import PoseLog
 from tilemesh.runtime.run_directory import RunDirectory
 
 
-class Devices(Protocol):
-    """The part of `hardware.Hardware` that every driver has, with a transceiver."""
+class NodeBoot(NodeLoop):
+    """The devices set the limits, so no call blocks the node."""
 
-    def get_time(self) -> float: ...
-
-    def read_sensor(self) -> SensorFrame | None: ...
-
-    def get_position(self) -> Vector: ...
-
-    def get_flight_state(self) -> FlightState: ...
-
-    def set_waypoint(self, position: Vector, yaw_rad: float) -> None: ...
-
-    def land(self) -> None: ...
-
-    def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]: ...
-
-
-class _DevicePlatform(NodePlatform):
-    def __init__(
-        self,
-        name: str,
-        disk: Disk | None,
-        devices: Devices,
-        readings: ReadingFilter,
-        mission_id: str,
-    ) -> None:
-        self._devices, self._readings = devices, readings
-        super().__init__(name, secrets.token_hex(), disk, self.get_position(), 0.0, mission_id)
-
-    def get_position(self) -> Vector:
-        return self._readings.filter_position(self._devices.get_position())
-
-    def get_flight_state(self) -> FlightState:
-        return self._readings.filter_state(self._devices.get_flight_state())
-
-    def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
-        self._devices.set_waypoint(position, yaw_rad)
-
-    def land(self) -> None:
-        self._devices.land()
-
-
-class NodeBoot:
     def __init__(
         self,
         directory: RunDirectory,
@@ -73,65 +31,48 @@ class NodeBoot:
         node_id: int,
         devices: Devices,
         readings: ReadingFilter,
-        read_time: Callable[[], float],
+        now: float,
         is_launch_boot: bool,
         waited_s: float,
-        stack: ExitStack,
     ) -> None:
-        """`stack` closes the disk. `read_time` returns the mission time."""
         claim_node_files(directory, plan, (node_id,))
-        if disk := open_node_disk(directory, plan, node_id, use_fsync=True):
-            stack.enter_context(closing(disk))
-        self._name = name = plan.get_node_name(node_id)
-        self._plan, self._devices, self._readings = plan, devices, readings
-        self._read_time = read_time
-        self._history = LineWriter(directory.get_history_path(name), use_fsync=True)
-        self._telemetry, self._telemetry_at = LineWriter(directory.get_telemetry_path(name)), 0.0
+        disk = open_node_disk(directory, plan, node_id, use_fsync=True)
+        name, seed = plan.get_node_name(node_id), secrets.token_hex()
+        position, self._readings = plan.get_start_position(node_id), readings
+        platform = NodePlatform(name, seed, disk, position, 0.0, plan.mission_id)
+        platform.now, platform.waited_s = max(0.0, now), waited_s
+        platform.is_launch_boot = is_launch_boot
         self._poses = None if node_id in plan.tablet_ids else PoseLog(directory, name)
-        self.platform = _DevicePlatform(name, disk, devices, readings, plan.mission_id)
-        self.platform.is_launch_boot, self.platform.waited_s = is_launch_boot, waited_s
-        self.node = create_node(node_id, plan, self.platform, self.update_time())
+        if devices.flight:
+            launch_s = plan.get_launch_time_s(node_id) if self._poses else 0.0
+            platform.flight = CheckedFlight(devices.flight, readings, platform, launch_s)
+        sensor = None
+        if devices.sensor and self._poses:
+            end_s = plan.duration_s or 0.0
+            sensor = CheckedSensor(devices.sensor, readings, platform, self._poses, end_s)
+        radio = replace(directory.read_scenario().radio, duplicate=0.0, reorder=0.0)
+        port = RadioPort(plan, radio, seed, QUEUE_FRAMES - 1)  # One slot is for a launch beacon.
+        super().__init__(directory, plan, node_id, create_node, platform, sensor, port, disk, True)
+        self.sensor_s = 0.0
 
-    def update_time(self) -> float:
-        self.platform.now = max(self.platform.now, self._read_time())
-        return self.platform.now
+    def get_time(self) -> float:
+        """Return the mission time of the last cycle."""
+        return self._platform.now
 
-    def poll(self) -> None:
-        platform, now = self.platform, self.update_time()
+    def run_cycle(self, now: float) -> list[RadioCommand]:
+        """History records are durable before the next frame leaves, as the audit requires."""
+        platform = self._platform
+        platform.now = now = max(now, platform.now)
         if self._poses is not None:
             self._poses.add_pose(now, platform.get_position(), platform.get_flight_state())
-            reading = self._devices.read_sensor() if now < (self._plan.duration_s or 0) else None
-            if reading and (sensor_frame := self._readings.filter_frame(reading)):
-                self._poses.add_frame(now := self.update_time(), sensor_frame)
-                self.node.handle_sensor_frame(now, sensor_frame)
-        self.node.poll(self.update_time())
-        if platform.now >= self._telemetry_at:
-            self.write_telemetry()
+        self.advance(now)
+        batch = self.pop_commands() if self.history.flush() else None
+        return batch.commands if batch else []
 
-    def pop_commands(self) -> list[RadioCommand]:
-        """History records are durable before the next frame leaves, as the audit requires."""
-        commands: list[RadioCommand] = []
-        if self._flush_history():
-            commands, self.platform.radio_commands = self.platform.radio_commands, []
-        return commands
+    def land_drone(self) -> None:
+        flight, state = self._platform.flight, self._platform.get_flight_state()
+        if self._poses and state.phase is FlightPhase.FLYING and not state.has_autopilot:
+            flight.land()
 
-    def write_telemetry(self, is_running: bool = True) -> None:
-        platform = self.platform
-        self._flush_history()
-        self._telemetry_at = platform.now + TELEMETRY_INTERVAL_S
-        record = Telemetry(
-            t=platform.now,
-            node=self._name,
-            boot=platform.boot_id,
-            status={**self.node.get_status(), "invalid_readings": self._readings.invalid_count},
-            counters=Counters(operations=platform.operation_count),
-            history_count=self._history.flushed_count,
-            is_running=is_running,
-        )
-        self._telemetry.lines.append(msgspec.json.encode(record))
-        self._telemetry.flush()
-
-    def _flush_history(self) -> bool:
-        self._history.lines += self.platform.records
-        self.platform.records.clear()
-        return self._history.flush()
+    def _get_node_status(self) -> Mapping[str, Any]:
+        return {**super()._get_node_status(), "invalid_readings": self._readings.invalid_count}

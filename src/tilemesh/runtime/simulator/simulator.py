@@ -17,9 +17,10 @@ from typing import Any, Final
 import msgspec
 
 from tilemesh.protocol.radio import RadioEvent
-from tilemesh.runtime.host import TELEMETRY_INTERVAL_S, NodeHost
+from tilemesh.runtime.host import NodeHost
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.mission_control import MissionControl
+from tilemesh.runtime.node_loop import TELEMETRY_INTERVAL_S
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.processes.process_tools import raise_open_file_limit
 from tilemesh.runtime.processes.warm_up import warm_kernels

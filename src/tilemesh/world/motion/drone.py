@@ -3,10 +3,10 @@
 import math
 from collections.abc import Callable, Iterable
 
-import msgspec
 import numpy as np
 
 from tilemesh.graphics.pinhole import compute_rotation
+from tilemesh.protocol.capture import CapturePose
 from tilemesh.protocol.geometry import Vector, compute_yaw_rotation
 from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
 from tilemesh.world.arrays import convert_to_vector
@@ -16,16 +16,7 @@ from tilemesh.world.sensor.odometry import apply_pose_error
 from tilemesh.world.world import World
 
 
-class Capture(msgspec.Struct, frozen=True, array_like=True, tag="capture", gc=False):
-    """The true pose of one sensor frame, and the drift in its estimate."""
-
-    frame_index: int
-    t: float
-    position: Vector
-    yaw_rad: float
-    position_error_m: Vector
-    yaw_error_rad: float
-
+class Capture(CapturePose, frozen=True, gc=False):
     def render_frame(self, world: World, node_id: int, noisy: bool = True) -> SensorFrame:
         pose = self.position, compute_rotation(self.yaw_rad)
         frame = world.render_frame_at(node_id, self.frame_index, self.t, pose, noisy)

@@ -14,6 +14,13 @@ from typing import Final, NamedTuple
 import numpy as np
 from scipy.spatial.transform import Rotation
 
+from tilemesh.camera.images import (
+    compute_points_and_normals,
+    project_points,
+    subsample_depth,
+)
+from tilemesh.camera.mount import Mount, create_mount
+from tilemesh.camera.trajectory import smooth_poses
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.schema import BuildingSection
 from tilemesh.world.arrays import FloatArray
@@ -24,16 +31,9 @@ from tilemesh.world.recording.calibration import (
     select_pairs,
 )
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
-from tilemesh.world.recording.images import (
-    compute_points_and_normals,
-    project_points,
-    subsample_depth,
-)
-from tilemesh.world.recording.mount import Mount, create_mount
 from tilemesh.world.recording.required_keys import RequiredKey
 from tilemesh.world.recording.source import MAX_LAG_S, FrameSource
 from tilemesh.world.recording.tracking import remove_frozen_frames
-from tilemesh.world.recording.trajectory import smooth_poses
 
 _LAGS_S: Final = np.linspace(-MAX_LAG_S, MAX_LAG_S, 21)
 _START_ANGLES_DEG: Final = tuple(product(range(0, 360, 90), range(-80, 81, 40), range(0, 360, 45)))

@@ -11,10 +11,10 @@ from numpy.typing import NDArray
 from scipy.ndimage import grey_closing, maximum_filter, minimum_filter
 from scipy.spatial.transform import Rotation
 
+from tilemesh.camera.images import RgbdImage, project_points
 from tilemesh.graphics.pinhole import compute_pixel_rays
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.recording.frames import RecordedFrames
-from tilemesh.world.recording.images import RgbdImage, project_points
 
 _SAMPLE_COUNT: Final = 24
 _MIN_SAMPLE_COUNT: Final = 5

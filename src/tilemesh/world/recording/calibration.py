@@ -11,11 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
+from tilemesh.camera.images import RgbdImage, project_points, subsample_depth
 from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
-from tilemesh.world.recording.images import RgbdImage, project_points, subsample_depth
 from tilemesh.world.recording.required_keys import RequiredKey
 
 TUM_DEPTH_SCALE: Final = 5000.0

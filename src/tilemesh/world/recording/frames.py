@@ -17,11 +17,7 @@ from typing import Any, Final, Self, overload
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import SensorSection
-from tilemesh.world.arrays import FloatArray, IndexArray
-from tilemesh.world.recording.images import (
+from tilemesh.camera.images import (
     DamagedImageError,
     RgbdImage,
     remove_body,
@@ -29,6 +25,10 @@ from tilemesh.world.recording.images import (
     resize_image,
     subsample_depth,
 )
+from tilemesh.protocol.hardware import SensorFrame
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import SensorSection
+from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.source import FrameSource, list_candidate_images, track_progress
 from tilemesh.world.sensor.camera import compute_ray_lengths
 

@@ -9,13 +9,13 @@ import numpy as np
 from rich.console import Console
 from rich.progress import track
 
+from tilemesh.camera.images import RgbdImage
+from tilemesh.camera.mount import Mount
+from tilemesh.camera.trajectory import match_times
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.coordinates import Axis
-from tilemesh.world.recording.images import RgbdImage
-from tilemesh.world.recording.mount import Mount
 from tilemesh.world.recording.required_keys import RequiredKey
-from tilemesh.world.recording.trajectory import match_times
 
 MIN_FRAME_COUNT: Final = 5
 MAX_FRAME_COUNT: Final = 100_000

@@ -8,9 +8,9 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 from scipy.spatial import KDTree
 
+from tilemesh.camera.images import compute_points_and_normals
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
-from tilemesh.world.recording.images import compute_points_and_normals
 from tilemesh.world.recording.source import track_progress
 from tilemesh.world.sensor.camera import unproject_frame
 

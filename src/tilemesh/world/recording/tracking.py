@@ -12,10 +12,10 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.ndimage import minimum_filter
 
+from tilemesh.camera.images import project_points
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.recording.frames import RecordedFrames, sample_indices
-from tilemesh.world.recording.images import project_points
 from tilemesh.world.recording.source import track_progress
 from tilemesh.world.sensor.camera import unproject_frame
 

@@ -15,14 +15,7 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.graphics.pinhole import Intrinsics
-from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import BuildingSection
-from tilemesh.scenario.text_files import read_text_file
-from tilemesh.world.arrays import FloatArray, IndexArray
-from tilemesh.world.coordinates import Axis
-from tilemesh.world.recording.clock_steps import Stream, remove_clock_steps
-from tilemesh.world.recording.images import (
+from tilemesh.camera.images import (
     ColorCamera,
     RgbdImage,
     create_rgbd_image,
@@ -31,7 +24,19 @@ from tilemesh.world.recording.images import (
     normalize_depth,
     scale_intrinsics,
 )
-from tilemesh.world.recording.mount import Mount
+from tilemesh.camera.mount import Mount
+from tilemesh.camera.trajectory import (
+    MAX_QUATERNION_NORM_ERROR,
+    interpolate_poses,
+    mirror_poses,
+)
+from tilemesh.graphics.pinhole import Intrinsics
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BuildingSection
+from tilemesh.scenario.text_files import read_text_file
+from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.recording.clock_steps import Stream, remove_clock_steps
 from tilemesh.world.recording.orientation import get_requested_axis
 from tilemesh.world.recording.required_keys import RequiredKey
 from tilemesh.world.recording.source import (
@@ -39,11 +44,6 @@ from tilemesh.world.recording.source import (
     ImageDecoder,
     list_clock_offsets,
     match_color_times,
-)
-from tilemesh.world.recording.trajectory import (
-    MAX_QUATERNION_NORM_ERROR,
-    interpolate_poses,
-    mirror_poses,
 )
 
 INDEX_NAMES: Final = ("depth.txt", "rgb.txt", "groundtruth.txt")

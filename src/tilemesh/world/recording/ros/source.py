@@ -13,13 +13,9 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
-from tilemesh.graphics.pinhole import Intrinsics
-from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import BuildingSection, convert_to_tuple
-from tilemesh.world.arrays import FloatArray, IndexArray
-from tilemesh.world.coordinates import Axis
-from tilemesh.world.recording.clock_steps import Stream, remove_clock_steps
-from tilemesh.world.recording.images import (
+from tilemesh.camera import image_messages
+from tilemesh.camera.camera_info import CameraInfo, parse_camera_info
+from tilemesh.camera.images import (
     GREY,
     ColorCamera,
     DamagedImageError,
@@ -28,12 +24,17 @@ from tilemesh.world.recording.images import (
     normalize_depth,
     scale_intrinsics,
 )
-from tilemesh.world.recording.lens import Lens
-from tilemesh.world.recording.mount import Mount
+from tilemesh.camera.lens import Lens
+from tilemesh.camera.mount import Mount
+from tilemesh.camera.trajectory import measure_roughness
+from tilemesh.graphics.pinhole import Intrinsics
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BuildingSection, convert_to_tuple
+from tilemesh.world.arrays import FloatArray, IndexArray
+from tilemesh.world.coordinates import Axis
+from tilemesh.world.recording.clock_steps import Stream, remove_clock_steps
 from tilemesh.world.recording.required_keys import RequiredKey
-from tilemesh.world.recording.ros import image_messages
 from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
-from tilemesh.world.recording.ros.camera_info import CameraInfo, parse_camera_info
 from tilemesh.world.recording.ros.transforms import (
     POSE_TYPES,
     TF_TYPES,
@@ -48,7 +49,6 @@ from tilemesh.world.recording.source import (
     match_color_times,
     track_progress,
 )
-from tilemesh.world.recording.trajectory import measure_roughness
 
 _Z_DOWN_PATTERN: Final = re.compile(r"(\b|_)(ned|frd)$|(NED|FRD)$")
 _MAX_DAMAGED_START_COUNT: Final = 30

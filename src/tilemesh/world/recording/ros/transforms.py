@@ -10,12 +10,7 @@ from typing import Any, Final, NamedTuple
 import numpy as np
 from scipy.spatial.transform import Rotation
 
-from tilemesh.scenario.errors import ScenarioError
-from tilemesh.scenario.schema import BuildingSection
-from tilemesh.world.arrays import FloatArray
-from tilemesh.world.recording.clock_steps import Stream
-from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
-from tilemesh.world.recording.trajectory import (
+from tilemesh.camera.trajectory import (
     IDENTITY_POSE,
     compose_poses,
     extend_poses,
@@ -23,6 +18,11 @@ from tilemesh.world.recording.trajectory import (
     measure_roughness,
     measure_travel,
 )
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import BuildingSection
+from tilemesh.world.arrays import FloatArray
+from tilemesh.world.recording.clock_steps import Stream
+from tilemesh.world.recording.ros.bag import Bag, get_frame_id, get_stamp, is_same_name
 
 TF_TYPES: Final = ("TFMessage", "tfMessage")
 POSE_TYPES: Final = ("Odometry", "PoseStamped", "PoseWithCovarianceStamped", "TransformStamped")

@@ -7,9 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.ndimage import map_coordinates
 
+from tilemesh.camera.images import project_points
 from tilemesh.graphics.pinhole import Intrinsics, compute_pixel_rays
-from tilemesh.world.arrays import FloatArray, IndexArray
-from tilemesh.world.recording.images import project_points
 
 _MAX_DEPTH_STEP: Final = 0.02
 """As a share of the depth: the most that interpolation may change the nearest reading."""
@@ -47,7 +46,7 @@ class Lens(NamedTuple):
 @lru_cache(maxsize=8)
 def _compute_pixel_map(
     lens: Lens, height: int, width: int
-) -> tuple[IndexArray, IndexArray, NDArray[np.bool_], FloatArray]:
+) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.bool_], NDArray[np.float64]]:
     """Return each pinhole pixel's nearest row and column, its validity, and its exact position."""
     rays = compute_pixel_rays(width, height, lens.intrinsics).reshape(height, width, 3)
     x, y = rays[..., 0].astype(np.float64), rays[..., 1].astype(np.float64)
@@ -65,7 +64,7 @@ def _compute_pixel_map(
     return rows, columns, is_inside & (radii < max_radius), coordinates
 
 
-def _distort_radii(lens: Lens, radii: FloatArray) -> FloatArray:
+def _distort_radii(lens: Lens, radii: NDArray[np.float64]) -> NDArray[np.float64]:
     if lens.is_fisheye:
         angles = np.arctan(radii)
         return np.asarray(angles * np.polyval([*lens.coefficients[::-1], 1], angles**2))

@@ -7,8 +7,8 @@ from typing import Any, Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.camera.images import DamagedImageError, decode_image
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.images import DamagedImageError, decode_image
 
 _DEPTH_TYPES: Final = {"16uc1": "u2", "mono16": "u2", "32fc1": "f4", "64fc1": "f8"}
 _COLOR_CHANNELS: Final = {

@@ -10,7 +10,6 @@ from scipy.ndimage import maximum_filter
 
 from tilemesh.graphics.pinhole import Intrinsics, compute_pixel_rays
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.arrays import FloatArray, IndexArray
 
 GREY: Final = 128
 _MIN_NEIGHBOR_TOLERANCE: Final = 0.03
@@ -26,9 +25,9 @@ class ColorCamera(NamedTuple):
     """A colour camera whose view differs from the depth camera's."""
 
     intrinsics: Intrinsics
-    rotation: FloatArray = np.eye(3)
+    rotation: NDArray[np.float64] = np.eye(3)
     """Colour camera to depth camera."""
-    position: FloatArray = np.zeros(3)
+    position: NDArray[np.float64] = np.zeros(3)
     """In the depth camera's frame, in depth units."""
 
 
@@ -107,7 +106,7 @@ def scale_intrinsics(
 
 def project_points(
     points: NDArray[np.floating], intrinsics: tuple[Any, ...], shape: tuple[Any, ...]
-) -> tuple[IndexArray, IndexArray, NDArray[np.bool_]]:
+) -> tuple[NDArray[np.int64], NDArray[np.int64], NDArray[np.bool_]]:
     """Return the row and column of (..., 3) camera-frame points, and whether each is in view.
 
     The entries of `intrinsics` and `shape` are numbers, or arrays with a value for each point.
@@ -123,7 +122,7 @@ def project_points(
 
 def compute_points_and_normals(
     depth: NDArray[np.float32], intrinsics: Intrinsics
-) -> tuple[FloatArray, FloatArray]:
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """Return each pixel's camera-frame point, and its unit normal on the camera's side, or NaN."""
     height, width = depth.shape
     rays = compute_pixel_rays(width, height, intrinsics).reshape(height, width, 3)

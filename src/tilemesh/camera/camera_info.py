@@ -3,10 +3,10 @@
 import re
 from typing import Any, Final, NamedTuple
 
+from tilemesh.camera.images import scale_intrinsics
+from tilemesh.camera.lens import Lens
 from tilemesh.graphics.pinhole import Intrinsics
 from tilemesh.scenario.errors import ScenarioError
-from tilemesh.world.recording.images import scale_intrinsics
-from tilemesh.world.recording.lens import Lens
 
 _POLYNOMIAL_MODELS: Final = ("", "plumb_bob", "rational_polynomial", "radtan", "brown conrady")
 _FISHEYE_MODELS: Final = ("equidistant", "fisheye", "kannala brandt4")

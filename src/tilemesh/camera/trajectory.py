@@ -7,8 +7,6 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
-from tilemesh.world.arrays import FloatArray, IndexArray
-
 IDENTITY_POSE: Final = np.array([0.0, 0, 0, 0, 0, 0, 1])
 MAX_QUATERNION_NORM_ERROR: Final = 0.05
 _MAX_TIME_DIFFERENCE_S: Final = 0.02
@@ -21,7 +19,9 @@ _SMALL_TURN_RAD: Final = 0.05
 _SMOOTHING_POINT_COUNT: Final = 61
 
 
-def match_times(times_s: FloatArray, candidates_s: FloatArray, tolerance_s: float) -> IndexArray:
+def match_times(
+    times_s: NDArray[np.float64], candidates_s: NDArray[np.float64], tolerance_s: float
+) -> NDArray[np.int64]:
     """Return the index of the nearest of `candidates_s`, or -1 if it is beyond `tolerance_s`."""
     if len(candidates_s) == 0:
         return np.full(len(times_s), -1)
@@ -31,7 +31,9 @@ def match_times(times_s: FloatArray, candidates_s: FloatArray, tolerance_s: floa
     return np.where(np.abs(candidates_s[indices] - times_s) <= tolerance_s, indices, -1)
 
 
-def interpolate_poses(samples: FloatArray, times_s: FloatArray) -> FloatArray:
+def interpolate_poses(
+    samples: NDArray[np.float64], times_s: NDArray[np.float64]
+) -> NDArray[np.float64]:
     """Return the poses at `times_s`, given rows of a timestamp and a pose in any order.
 
     Nothing is interpolated across lost tracking, a gap in the samples or a jump. There, and
@@ -60,7 +62,9 @@ def interpolate_poses(samples: FloatArray, times_s: FloatArray) -> FloatArray:
     return result
 
 
-def extend_poses(samples: FloatArray, times_s: FloatArray, is_stepwise: bool) -> FloatArray:
+def extend_poses(
+    samples: NDArray[np.float64], times_s: NDArray[np.float64], is_stepwise: bool
+) -> NDArray[np.float64]:
     """Return the poses of a transform that cannot lose tracking, such as a joint or a correction.
 
     It is known across any gap and beyond both ends. If `is_stepwise`, nothing is interpolated.
@@ -78,8 +82,10 @@ def extend_poses(samples: FloatArray, times_s: FloatArray, is_stepwise: bool) ->
 
 
 def smooth_poses(
-    compute_poses: Callable[[FloatArray], FloatArray], times_s: FloatArray, radius_s: float
-) -> FloatArray:
+    compute_poses: Callable[[NDArray[np.float64]], NDArray[np.float64]],
+    times_s: NDArray[np.float64],
+    radius_s: float,
+) -> NDArray[np.float64]:
     """Return the poses at `times_s`, from a quadratic fit to those within `radius_s` of each.
 
     Unlike interpolation, it removes as much noise at a sample's time as between two samples.
@@ -96,20 +102,20 @@ def smooth_poses(
     return np.where(np.isfinite(smoothed).all(axis=1, keepdims=True), smoothed, centers)
 
 
-def measure_roughness(poses: FloatArray) -> float:
+def measure_roughness(poses: NDArray[np.float64]) -> float:
     """Return the sum of the squared steps between the known poses, with a radian as a metre."""
     poses = poses[np.isfinite(poses[:, 0])]
     return float(np.square(_measure_steps(poses[:-1], poses[1:])).sum())
 
 
-def measure_travel(samples: FloatArray) -> float:
+def measure_travel(samples: NDArray[np.float64]) -> float:
     """Return the path's length in steps of a second, in which jitter and jumps count little."""
     samples = samples[_find_valid_poses(samples[:, 1:])]
     _, indices = np.unique(samples[:, 0].round(), return_index=True)
     return float(np.linalg.norm(np.diff(samples[indices, 1:4], axis=0), axis=1).clip(max=0.5).sum())
 
 
-def compose_poses(outer: FloatArray, inner: FloatArray) -> FloatArray:
+def compose_poses(outer: NDArray[np.float64], inner: NDArray[np.float64]) -> NDArray[np.float64]:
     """Return, row by row, the pose that applies `inner` and then `outer`."""
     result = np.full_like(inner, np.nan)
     if (is_known := np.isfinite(outer + inner).all(axis=1)).any():
@@ -120,7 +126,7 @@ def compose_poses(outer: FloatArray, inner: FloatArray) -> FloatArray:
     return result
 
 
-def mirror_poses(poses: FloatArray, axis_index: int) -> FloatArray:
+def mirror_poses(poses: NDArray[np.float64], axis_index: int) -> NDArray[np.float64]:
     """Negate one axis of the world, and the y axis of the camera."""
     # A reflection is the negative of a half turn about its normal.
     outer, inner = (np.tile(np.eye(7)[3 + index], (len(poses), 1)) for index in (axis_index, 1))
@@ -129,26 +135,30 @@ def mirror_poses(poses: FloatArray, axis_index: int) -> FloatArray:
     return mirrored
 
 
-def _blend_poses(first: FloatArray, second: FloatArray, fractions: FloatArray) -> FloatArray:
+def _blend_poses(
+    first: NDArray[np.float64], second: NDArray[np.float64], fractions: NDArray[np.float64]
+) -> NDArray[np.float64]:
     rotations = Rotation.from_quat(first[:, 3:])
     turns = (rotations.inv() * Rotation.from_quat(second[:, 3:])).as_rotvec()
     quaternions = (rotations * Rotation.from_rotvec(fractions[:, None] * turns)).as_quat()
     return np.hstack([(first + fractions[:, None] * (second - first))[:, :3], quaternions])
 
 
-def _measure_steps(first: FloatArray, second: FloatArray) -> tuple[FloatArray, FloatArray]:
+def _measure_steps(
+    first: NDArray[np.float64], second: NDArray[np.float64]
+) -> tuple[NDArray[np.float64], NDArray[np.float64]]:
     """Return the distances and the angles between the rows of `first` and `second`."""
     norms = np.linalg.norm(first[:, 3:], axis=1) * np.linalg.norm(second[:, 3:], axis=1)
     cosines = np.abs((first[:, 3:] * second[:, 3:]).sum(axis=1)) / norms
     return np.linalg.norm(second[:, :3] - first[:, :3], axis=1), 2 * np.arccos(cosines.clip(max=1))
 
 
-def _find_valid_poses(poses: FloatArray) -> NDArray[np.bool_]:
+def _find_valid_poses(poses: NDArray[np.float64]) -> NDArray[np.bool_]:
     norm_errors = np.abs(np.linalg.norm(poses[:, 3:], axis=1) - 1)
     return np.asarray(np.isfinite(poses).all(axis=1) & (norm_errors <= MAX_QUATERNION_NORM_ERROR))
 
 
-def _mark_lost_poses(poses: FloatArray) -> FloatArray:
+def _mark_lost_poses(poses: NDArray[np.float64]) -> NDArray[np.float64]:
     """Replace with NaN what trackers write while they are lost.
 
     That is a value that is not finite, a zero quaternion, or the identity after a jump to it.

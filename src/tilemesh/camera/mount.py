@@ -5,16 +5,16 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy.spatial.transform import Rotation
 
 from tilemesh.graphics.pinhole import compute_rotation
-from tilemesh.world.arrays import FloatArray
 
 
 class Mount(NamedTuple):
-    position: FloatArray = np.zeros(3)
+    position: NDArray[np.float64] = np.zeros(3)
     """In metres."""
-    rotation: FloatArray = np.eye(3)
+    rotation: NDArray[np.float64] = np.eye(3)
     """From the camera's optical axes to the body's."""
 
     def convert_to_key(self) -> tuple[float, ...]:

@@ -1,0 +1,1 @@
+"""Images, lenses and poses of real cameras, for recordings and for live sensors."""
