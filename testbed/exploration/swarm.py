@@ -18,6 +18,7 @@ from tilemesh.network.mesh import Neighbour
 from tilemesh.nodes.navigation.messages import Passages, Swath
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import RegionDispatcher, ScoutState, TaskStatus
+from tilemesh.protocol.flight_order import decode_order
 from tilemesh.protocol.hardware import FlightPhase, FlightState
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.radio import HOME_CHANNEL_COUNT
@@ -44,6 +45,7 @@ class Node:
         self.is_relay = swarm.plan.get_role(node_id) != "scout"
         self.neighbours, self.attached_ids, self.captures = [], [], []
         self.routed_ids, self.is_search_blocked = set(), False
+        self.shared_value = b""
         self.start_navigation()
 
     def start_navigation(self):
@@ -97,6 +99,12 @@ class Node:
     def count_attached_scouts(self):
         return len(self.attached_ids)
 
+    def locate_mobile_scouts(self):
+        return [self.swarm.launched_nodes[n].get_position() for n in self.attached_ids]
+
+    def get_shared_value(self):
+        return self.shared_value
+
     def report_to_gateway(self, now):
         pass
 
@@ -146,6 +154,11 @@ class Swarm:
             if fault.kind == "destroy"
             for node_id in self.random.sample(drone_ids, min(fault.count, len(drone_ids)))
         }
+
+    def issue_order(self, order):
+        tablet = self.nodes[TABLET_ID]
+        issued = decode_order(tablet.shared_value).create_successor(self.t, order)
+        tablet.shared_value = issued.encode()
 
     def list_drones(self):
         return [node for node in self.nodes.values() if node.drone]
@@ -256,5 +269,7 @@ class Swarm:
                 ],
             )
         for node_id, node in self.nodes.items():
+            heard_values = (nodes[item.node_id].shared_value for item in node.neighbours)
+            node.shared_value = max(node.shared_value, *heard_values, b"")
             if (gateway := node.get_gateway()) is not None:
                 self.nodes[gateway].attached_ids.append(node_id)

@@ -7,6 +7,8 @@ import math
 import queue
 import threading
 
+from tilemesh.nodes.flight_orders import read_stored_order
+from tilemesh.replication.registers.writes import Registers
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
@@ -47,10 +49,11 @@ def advance_mission(swarm, tablet, t):
 
 
 class SteppedSwarm:
-    def __init__(self, world, run_directory):
+    def __init__(self, world, run_directory, exchanges_registers=False):
         self.world = world
         self.endpoint = create_endpoint()
         self.t = 0.0
+        self._exchanges_registers, self._operator_state = exchanges_registers, None
         self.priority_requests = []
         """For each boot of the tablet, the tiles that the viewer last passed to it."""
         self._limit_s = 0.0
@@ -65,6 +68,10 @@ class SteppedSwarm:
         if t > self.t:
             self._limits.put(t)
             self._wait_for_pause()
+
+    def read_stored_order(self):
+        """Return the order that the viewer has passed to the tablet's node."""
+        return read_stored_order(Registers(self._operator_state.stored_writes.values()))
 
     def stop(self):
         self._limits.put(math.nan)
@@ -94,6 +101,7 @@ class SteppedSwarm:
             node.set_priority_tiles(tiles, verifies_floor)
             self.priority_requests[boot] = list(tiles)
 
+        self._operator_state = node.operator_state if self._exchanges_registers else None
         host, port = self.endpoint.host, self.endpoint.port
         return start_live_viewer(
             directory,
@@ -102,4 +110,5 @@ class SteppedSwarm:
             host,
             port,
             approve_recoveries=node.approve_recoveries,
+            operator_state=self._operator_state,
         ).stop

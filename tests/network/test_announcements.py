@@ -45,6 +45,20 @@ def test_a_restarted_relay_learns_an_unchanged_announcement(radio):
     assert testbed.get_mesh(2).get_announcement(0) == b"nonce"
 
 
+def test_the_greatest_shared_value_reaches_every_node_and_outlasts_its_sender(radio):
+    testbed = MeshTestbed(list_chain_positions(4), 1, lambda *_: (90.0, 5.0, 0.0), **radio)
+    testbed.run_for(10)
+    for node_id, value in (0, b"b"), (3, b"a"):
+        testbed.get_mesh(node_id).raise_shared_value(value)
+    testbed.call_mesh(0, Mesh.set_announcement, b"nonce")
+    testbed.run_for(20)
+    for node_id in 0, 2, 4:
+        testbed.start_node(node_id)
+    testbed.run_for(20)
+    assert [host.mesh.get_shared_value() for host in testbed.hosts.values()] == [b"b"] * 5
+    assert list_announcements(testbed)[1:] == [b"nonce"] * 4
+
+
 def test_only_a_tablet_announces_and_only_a_few_bytes():
     testbed = MeshTestbed(list_chain_positions(2))
     with pytest.raises(ValueError, match="payload has 16 bytes"):

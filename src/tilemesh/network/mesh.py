@@ -170,6 +170,19 @@ class Mesh:
         """Return the newest announcement of `tablet_id` that has arrived, however old it is."""
         return self._advertiser.announcements.get_payload(self._plan.tablet_ids.index(tablet_id))
 
+    def raise_shared_value(self, value: bytes) -> None:
+        """Have the beacons flood `value` from any relay or tablet, unless a greater one is out."""
+        if len(value) > self.max_announcement_bytes:
+            raise ValueError(
+                f"value has {len(value)} bytes; the limit is {self.max_announcement_bytes}"
+            )
+        if self._advertiser.announcements.raise_shared_value(value):
+            self._advertiser.announce_change()
+
+    def get_shared_value(self) -> bytes:
+        """Return the greatest that has arrived; empty if none has."""
+        return self._advertiser.announcements.shared_value
+
     @property
     def max_announcement_bytes(self) -> int:
         """15, or 8 in the shortest frames."""

@@ -15,12 +15,14 @@ from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.feed_messages import FEED_MESSAGE_TYPES
+from tilemesh.nodes.flight_orders import read_order
 from tilemesh.nodes.navigation.messages import NAVIGATION_MESSAGE_TYPES
 from tilemesh.nodes.point_exchange import PointOffer
 from tilemesh.nodes.position_messages import POSITION_MESSAGE_TYPES
 from tilemesh.nodes.position_reporter import PositionReporter
 from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
+from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
@@ -148,6 +150,9 @@ class MeshNode(ABC):
 
     def pop_transmission(self, now: float) -> Send | None:
         return self._mesh.pop_transmission(now)
+
+    def get_flight_order(self) -> FlightOrder:
+        return read_order(self._mesh, self._context.plan).order
 
     def get_status(self) -> dict[str, Any]:
         localizer = self._context.platform.localizer

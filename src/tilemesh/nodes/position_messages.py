@@ -20,6 +20,11 @@ class DroneFlag(IntFlag):
     POSE_UNVERIFIED = 256
     POSE_LOST = 512
     """A scout's `PoseState`, unless it is verified."""
+    ORDER_RETURN = 1024
+    ORDER_LAND = 2048
+    """The `FlightOrder` that the drone has, if any."""
+    HOME = 4096
+    """It has landed at the entrance of its launch. Only a drone with an order reports this."""
 
 
 class DroneState(Message, frozen=True, tag=21):

@@ -11,9 +11,11 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Final
 
+from tilemesh.exploration.homing.schedule import is_home
 from tilemesh.network.packets import MAX_PRIORITY
 from tilemesh.network.routing.attachment import KEEP_ALIVE_INTERVAL_S
 from tilemesh.nodes.feed_messages import FeedStatus
+from tilemesh.nodes.flight_orders import read_order
 from tilemesh.nodes.position_messages import (
     POSITION_UNIT_M,
     REPORT_AGE_UNIT_S,
@@ -22,8 +24,9 @@ from tilemesh.nodes.position_messages import (
     PositionBatch,
     PositionReport,
 )
-from tilemesh.protocol.flight_report import encode_flight_report
-from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.flight_report import decode_flight_report, encode_flight_report
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import FlightPhase, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
 
@@ -103,6 +106,14 @@ class PositionReporter:
 
     def count_attached_scouts(self) -> int:
         return len(self._scouts)
+
+    def locate_mobile_scouts(self) -> list[Vector]:
+        """Return the positions of the attached scouts that have flight time left."""
+        return [
+            (state.x * POSITION_UNIT_M, state.y * POSITION_UNIT_M, state.z * POSITION_UNIT_M)
+            for _, state in self._scouts.values()
+            if decode_flight_report(state.flight_code % min(DroneFlag)).remaining_s > 0
+        ]
 
     def handle_message(self, now: float, source: int, message: DroneState | PositionBatch) -> None:
         if isinstance(message, PositionBatch):
@@ -223,6 +234,10 @@ class PositionReporter:
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
         code = encode_flight_report(platform.get_flight_state())
         code |= DroneFlag.IMPAIRED * self.is_impaired(now)
+        if order := read_order(self._mesh, self._context.plan).order:
+            is_landed = platform.get_flight_state().phase is FlightPhase.LANDED
+            code |= DroneFlag.ORDER_RETURN * order
+            code |= DroneFlag.HOME * (is_landed and is_home(self._context.plan, position))
         if self._context.node_id in self._context.plan.scout_ids:
             code |= DroneFlag.POSE_UNVERIFIED * (platform.pose_state is PoseState.UNVERIFIED)
             code |= DroneFlag.POSE_LOST * (platform.pose_state is PoseState.LOST)

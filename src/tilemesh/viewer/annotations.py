@@ -12,6 +12,8 @@ from typing import Any, Final, NamedTuple
 
 import msgspec
 
+from tilemesh.nodes.flight_orders import ORDER_KEY, read_stored_order
+from tilemesh.protocol.flight_order import IssuedOrder
 from tilemesh.protocol.geometry import Vector
 from tilemesh.replication.registers.writes import Write, Writer
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
@@ -198,6 +200,13 @@ class AnnotationStore:
         value = encode_georeference(t, georeference)
         with self._file.edit_content() as content:
             return self._writer.write_value(content.registers, SITE_KEY, value)
+
+    def read_flight_order(self) -> IssuedOrder:
+        return read_stored_order(self._file.read_content().registers)
+
+    def write_flight_order(self, order: IssuedOrder) -> Write:
+        with self._file.edit_content() as content:
+            return self._writer.write_value(content.registers, ORDER_KEY, order.encode())
 
     def read_recovery_ids(self) -> list[int]:
         return self._file.read_content().settings.recovery_ids

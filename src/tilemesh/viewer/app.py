@@ -20,6 +20,7 @@ from tilemesh.viewer.annotations import DeletedMarkerError, RevisionConflictErro
 from tilemesh.viewer.api import (
     annotations,
     downloads,
+    flight_order,
     navigation,
     pictures,
     progress,
@@ -58,6 +59,7 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         annotations,
         site,
         recovery,
+        flight_order,
         downloads,
     ):
         app.include_router(module.router, prefix="/api")

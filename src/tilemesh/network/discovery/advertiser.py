@@ -248,7 +248,9 @@ class Advertiser:
         self._counter += 1
         is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
         has_announcement = is_due or self.announcements.has_changes
-        announcement = self.announcements.pop_announcement() if has_announcement else None
+        announcement = self.announcements.pop_shared_value()
+        if has_announcement and announcement is None:
+            announcement = self.announcements.pop_announcement()
         beacon = self._create_beacon(announcement)
         flags = self._get_flags(beacon) | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         if self.is_relay:

@@ -2,6 +2,8 @@
 
 The higher version wins. A tablet stores none, so it overtakes any announcement of an earlier boot
 that it hears, as an OSPF router does with its own link states (RFC 2328, section 13.4).
+
+The *shared value* takes the same field of a beacon. It has no owner: the greatest one wins.
 """
 
 from typing import Final
@@ -11,6 +13,8 @@ from tilemesh.network.discovery.beacons import ANNOUNCEMENT_VERSION_MASK, Announ
 _REPEAT_COUNT: Final = 3
 """A new version is in this many consecutive beacons on every channel."""
 _ENTRY_BYTES: Final = 250
+_SHARED_INDEX: Final = 15
+"""The tablet index that marks the shared value."""
 
 
 class AnnouncementTable:
@@ -20,6 +24,8 @@ class AnnouncementTable:
         self._announcements: dict[int, Announcement] = {}
         """By tablet index, the least recently advertised first."""
         self._repeat_counts: dict[int, int] = {}
+        self.shared_value, self._shared_count = b"", 0
+        """`_shared_count` beacons carry it in a row, and then every second one."""
 
     @property
     def has_changes(self) -> bool:
@@ -44,6 +50,8 @@ class AnnouncementTable:
 
     def add_announcement(self, received: Announcement) -> bool:
         """Return whether the table has changed."""
+        if received.tablet_index == _SHARED_INDEX:
+            return self.raise_shared_value(received.payload)
         known = self._announcements.get(received.tablet_index)
         advance = received.version - known.version & ANNOUNCEMENT_VERSION_MASK if known else 1
         if received == known or advance > ANNOUNCEMENT_VERSION_MASK // 2:
@@ -55,6 +63,18 @@ class AnnouncementTable:
         if advance:
             self._store_announcement(received)
         return advance > 0
+
+    def raise_shared_value(self, value: bytes) -> bool:
+        """Return whether `value` is greater than the known one."""
+        if is_greater := value > self.shared_value:
+            self.shared_value, self._shared_count = value, _REPEAT_COUNT
+        return is_greater
+
+    def pop_shared_value(self) -> Announcement | None:
+        """Return it if the next beacon is to carry it."""
+        is_due = bool(self.shared_value) and self._shared_count > 0
+        self._shared_count = self._shared_count - 1 if is_due else 1
+        return Announcement(_SHARED_INDEX, 0, self.shared_value) if is_due else None
 
     def pop_announcement(self) -> Announcement | None:
         """Return the one for the next beacon: a new version, or else each in turn."""

@@ -7,7 +7,8 @@ from typing import Any, Final
 import numpy as np
 
 from tilemesh.exploration.contact import Links
-from tilemesh.exploration.navigator import Command, Navigator
+from tilemesh.exploration.homing.navigator import HomingNavigator
+from tilemesh.exploration.navigator import Command
 from tilemesh.exploration.passages.table import MAX_TABLE_BYTES
 from tilemesh.exploration.pilot import estimate_pilot_bytes
 from tilemesh.exploration.sector_table import SectorTable
@@ -16,6 +17,7 @@ from tilemesh.localization.localizer import Localizer
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
+from tilemesh.nodes.flight_orders import read_order
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.cell_gossip import CellGossiper
 from tilemesh.nodes.navigation.gossip import Gossiper
@@ -27,6 +29,8 @@ from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
 
 _TICK_S: Final = 1.0
+_ORDER_TIMEOUT_S: Final = 8.0
+"""Four beacons of each relay, of which two would carry the operator's order."""
 
 
 def estimate_flight_bytes(plan: MissionPlan) -> int:
@@ -49,7 +53,7 @@ class Navigation:
         self._mesh, self._send_message = context.mesh, context.send_message
         self._reporter = context.reporter
         self.table = SectorTable(plan, platform.charge_operations)
-        self.navigator: Navigator | None = None
+        self.navigator: HomingNavigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossiper, self._tick_s = Gossiper(context, self.table), 0.0
         self._cell_gossiper = CellGossiper(context, self.table)
@@ -63,7 +67,8 @@ class Navigation:
 
     @property
     def is_in_transit(self) -> bool:
-        return self.navigator is not None and self.navigator.is_in_transit
+        navigator = self.navigator
+        return navigator is not None and (navigator.is_in_transit or navigator.is_returning)
 
     @property
     def _has_landed(self) -> bool:
@@ -106,7 +111,7 @@ class Navigation:
         is_busy = navigator is not None and navigator.has_task
         if task == region and not is_busy:
             return TaskState.FINISHED
-        if navigator is None or navigator.is_relay or region.last_tile >= grid.tile_count:
+        if navigator is None or not navigator.accepts_tasks or region.last_tile >= grid.tile_count:
             return TaskState.DECLINED
         if task != region and is_busy and not region.is_marked:
             return TaskState.DECLINED
@@ -129,14 +134,16 @@ class Navigation:
         return self.table.grid.list_sectors(low, np.add(high, grid.tile_size_m))
 
     def poll(self, now: float, is_memory_low: bool) -> None:
-        if now < self._tick_s:
+        order = read_order(self._mesh, self._plan).order
+        if now < self._tick_s and (self.navigator is None or order is self.navigator.order):
             return
         self._tick_s, self.deadline_s = now + 0.9 * _TICK_S, now + 1.5 * _TICK_S
         mesh, platform = self._mesh, self._platform
         state = platform.get_flight_state()
         if navigator := self._start_navigator(now):
             links = self._read_links()
-            position = platform.get_position()
+            position, navigator.order = platform.get_position(), order
+            navigator.scout_positions = self._reporter.locate_mobile_scouts() if order else ()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
             if navigator.is_changing_floor:
                 self._passage_exchange.poll(now)
@@ -177,13 +184,13 @@ class Navigation:
             + (0 if is_released else estimate_pilot_bytes(self.table))
         )
 
-    def _start_navigator(self, now: float) -> Navigator | None:
+    def _start_navigator(self, now: float) -> HomingNavigator | None:
         """Return the navigator, which exists from the launch on unless an autopilot steers."""
         if self.navigator is None:
             platform, state = self._platform, self._platform.get_flight_state()
             self._has_awaited_launch |= state.phase is FlightPhase.WAITING
             if not state.has_autopilot and state.phase is not FlightPhase.WAITING:
-                self.navigator = Navigator(
+                self.navigator = HomingNavigator(
                     self._node_id,
                     self._plan,
                     self.table,
@@ -195,6 +202,8 @@ class Navigation:
                     has_awaited_launch=self._has_awaited_launch,
                     verification=self._verification,
                 )
+                if state.phase is FlightPhase.LANDED and not self._has_awaited_launch:
+                    self.navigator.grounded_until = now + _ORDER_TIMEOUT_S
         return self.navigator
 
     def _execute_command(self, command: Command | None) -> None:

@@ -11,6 +11,7 @@ from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.priority_region import ScoutState
 from tilemesh.nodes.tablet.store import MapLayout, ReportedPosition, SwarmStatus
 from tilemesh.nodes.tablet.tile_times import TileTimes
+from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.flight_report import decode_flight_report
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
@@ -95,7 +96,9 @@ class ContactTable:
                 is_relay,
                 code % min(DroneFlag),
                 bool(code & DroneFlag.IMPAIRED) and may_be_impaired,
-                PoseState(min(code // DroneFlag.POSE_UNVERIFIED, PoseState.LOST)),
+                PoseState(min(code // DroneFlag.POSE_UNVERIFIED % 4, PoseState.LOST)),
+                FlightOrder(min(code // DroneFlag.ORDER_RETURN % 4, FlightOrder.LAND)),
+                bool(code & DroneFlag.HOME),
             )
             self._record_floor_contact(self.positions[name], None if is_after_outage else previous)
             if not is_relay:

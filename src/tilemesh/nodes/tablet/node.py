@@ -10,6 +10,7 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
+from tilemesh.nodes.flight_orders import publish_stored_order
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_messages import REPORT_AGE_UNIT_S, PositionBatch
 from tilemesh.nodes.position_reporter import compute_silence_timeout
@@ -109,6 +110,7 @@ class Tablet(MeshNode):
         self._restorer.load_observation_times(rows, self._times, stored_at)
         self._contacts = ContactTable(plan, stored_status)
         self._poses = PoseTable(plan, stored_status)
+        self._mesh.raise_shared_value(stored_status.flight_order if stored_status else b"")
         self._changes.add_cells(stored_status.changed_cells if stored_status else {})
         has_unused_disk = stored_status is None and self._store.has_votes
         if not (self._platform.is_launch_boot and has_unused_disk):
@@ -242,6 +244,7 @@ class Tablet(MeshNode):
         if state.has_read_all:  # Otherwise it would repeat what the holders have.
             self._changes.write_registers(state.client.registers, state.writer)
         state.poll(now)
+        publish_stored_order(self._mesh, self._context.plan, state.client.registers)
 
     def _list_unverified_tiles(self) -> list[int]:
         return sorted(tile for feed in self._feed.feeds.values() for tile in feed.unverified_tiles)
@@ -369,6 +372,7 @@ class Tablet(MeshNode):
                 ),
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
+                flight_order=self._mesh.get_shared_value(),
                 archive=self._archiver.get_status(self._reconciler.count_missing_tiles()),
             )
         )

@@ -17,6 +17,7 @@ from typing import Annotated, Any, Final, NamedTuple
 import msgspec
 
 from tilemesh.nodes.tablet.earlier_statuses import upgrade_status
+from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.pose_error import PoseState
@@ -105,6 +106,9 @@ class ReportedPosition(msgspec.Struct, frozen=True, array_like=True):
     is_impaired: bool = False
     """See `DroneFlag.IMPAIRED`."""
     pose_state: PoseState = PoseState.VERIFIED
+    order: FlightOrder = FlightOrder.NONE
+    is_home: bool = False
+    """See `DroneFlag.HOME`."""
 
 
 class ShardStall(msgspec.Struct, frozen=True):
@@ -190,6 +194,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Since when the tablet has listened without a gap, unless it has since the launch."""
     archive: ArchiveStatus | None = None
     """None without `MissionPlan.radio_time_s`."""
+    flight_order: bytes = b""
+    """The code of the latest `IssuedOrder` that the tablet has heard or sent."""
 
     def enter_sortie(self, layout: MapLayout, shard_count: int) -> "SwarmStatus":
         """Of an earlier sortie's status, keep only what is about the map."""

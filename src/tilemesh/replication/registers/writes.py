@@ -23,6 +23,7 @@ Version = tuple[tuple[Unsigned, Unsigned], ...]
 class Namespace(IntEnum):
     """The first byte of a key. Lower values are transferred first."""
 
+    FLIGHT_ORDER = 0
     NUMBER_BLOCK = 1
     PRIORITY_REGION = 2
     MARKER = 3

@@ -13,6 +13,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     TileSnapshotDependency,
 )
+from tilemesh.viewer.api.flight_order import OrderDependency, OrderProgress
 from tilemesh.viewer.api.recovery import StalledRegion, list_shard_floors, list_stalled_regions
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, list_source_tiles
@@ -188,6 +189,8 @@ class Status(ApiModel):
     """Null unless the drones' radio time is limited."""
     priority_unseen_m2: float
     """The floor of `priority_seen_tiles` that may not have been; see `older_floor`."""
+    flight_order: OrderProgress | None
+    """As `GET /api/flight-order`."""
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -230,7 +233,10 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
 
 @router.get("/status")
 def get_status(
-    tablet_map: MapDependency, snapshot: TileSnapshotDependency, clock: ClockDependency
+    tablet_map: MapDependency,
+    snapshot: TileSnapshotDependency,
+    clock: ClockDependency,
+    flight_order: OrderDependency,
 ) -> Status:
     """Everything that changes, without tile content. The page polls this."""
     trust = tablet_map.get_trust(snapshot)
@@ -291,6 +297,7 @@ def get_status(
         if seen_times == region_times
         else None,
         priority_seen_tiles=list(seen_times),
+        flight_order=flight_order,
         archive=ArchiveProgress.model_validate(status.archive, from_attributes=True)
         if status and status.archive
         else None,

@@ -51,6 +51,8 @@ export const state = {
   /** The recovery whose possible loss the operator is reading. */
   recoveryId: null,
   markerRecovery: null,
+  /** The {order} that the operator is asked to confirm, and the `problem` of its last request. */
+  orderDraft: null,
 };
 
 const watchers = [];

@@ -3,6 +3,7 @@
 import { createCard, createElement, createHint, createStack, updateChildren } from "../dom.js";
 import { formatClock } from "../format.js";
 import { describeListeningStart } from "../observation.js";
+import { createOrderControls } from "../panels/flight_order.js";
 import { state, updateState, watchState } from "../store.js";
 import { showPoint } from "../views/stage.js";
 
@@ -84,7 +85,7 @@ export function createRosterTool() {
   const hint = createHint("Tap a drone in the list to find it, or on the map to name it.");
   return {
     label,
-    panel: createStack(hint, ...groups),
+    panel: createStack(createOrderControls(), hint, ...groups),
     handlePick: selectNearestDrone,
   };
 }

@@ -1,0 +1,1 @@
+"""Brings drones back to their entrance: on the operator's order, and at the end of a sortie."""

@@ -1,0 +1,122 @@
+"""The operator's order to all drones: to come home, or to land where they are."""
+
+from typing import Annotated, Final, Literal
+
+from fastapi import APIRouter, Depends, HTTPException, Request
+from fastapi.concurrency import run_in_threadpool
+
+from tilemesh.protocol.flight_order import NO_ORDER, FlightOrder, IssuedOrder, decode_order
+from tilemesh.protocol.flight_report import decode_flight_report
+from tilemesh.viewer.api.annotations import PENDING_RESPONSES, ConfirmationDependency
+from tilemesh.viewer.api.dependencies import (
+    ApiModel,
+    ClockDependency,
+    MapDependency,
+    UnverifiedSnapshotDependency,
+)
+from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.tablet_map import TabletMap
+
+_RESPONSES: Final = PENDING_RESPONSES | {409: {"description": "The run has finished"}}
+
+router = APIRouter(tags=["flight order"])
+
+
+class NewOrder(ApiModel):
+    order: Literal["return", "land"]
+    """`return`: fly to the entrance of the launch, the relays last. `land`: descend at once."""
+
+
+class OrderProgress(ApiModel):
+    """The counts follow each drone's last report, which takes up to `silence_timeout_s`."""
+
+    order: Literal["none", "return", "land"]
+    """`none` after a withdrawal."""
+    issued_s: float
+    drone_count: int
+    """All drones of the sortie, destroyed ones included."""
+    confirmed_count: int
+    """The drones that have reported this order since it was issued."""
+    unconfirmed_drones: list[str]
+    """The names of the others. They may be destroyed, or may fly on out of contact."""
+    flying_count: int
+    """The drones that are in contact and in flight."""
+    home_count: int
+    """The drones that have landed within 3 m of the entrance of their launch, by their own pose."""
+
+
+def _read_order(tablet_map: TabletMap, snapshot: Snapshot, is_present: bool) -> IssuedOrder:
+    """The node's status has another tablet's order before the register does."""
+    heard = decode_order(snapshot.status.flight_order) if snapshot.status else NO_ORDER
+    order = max(heard, tablet_map.annotations.read_flight_order() if is_present else NO_ORDER)
+    return order.select_sortie(tablet_map.layout.select_sortie(snapshot.t).sortie_start_s)
+
+
+def _measure_progress(
+    tablet_map: TabletMap, snapshot: Snapshot, issued: IssuedOrder
+) -> OrderProgress:
+    layout = tablet_map.layout.select_sortie(snapshot.t)
+    reports = snapshot.status.positions if snapshot.status else []
+    confirmed = {r.name for r in reports if r.order is issued.order and r.t >= issued.issued_at}
+    flying = [r for r in reports if decode_flight_report(r.flight_code or 0).is_flying]
+    return OrderProgress.model_validate(
+        {
+            "order": issued.order.name.lower(),
+            "issued_s": issued.issued_at,
+            "drone_count": len(layout.drone_names),
+            "confirmed_count": len(confirmed),
+            "unconfirmed_drones": [name for name in layout.drone_names if name not in confirmed],
+            "flying_count": sum(snapshot.t - r.t <= layout.silence_timeout_s for r in flying),
+            "home_count": sum(report.is_home for report in reports),
+        }
+    )
+
+
+@router.get("/flight-order")
+def get_flight_order(
+    request: Request, tablet_map: MapDependency, snapshot: UnverifiedSnapshotDependency
+) -> OrderProgress | None:
+    """The latest order or withdrawal of this sortie, or null."""
+    issued = _read_order(tablet_map, snapshot, "at_s" not in request.query_params)
+    return None if issued == NO_ORDER else _measure_progress(tablet_map, snapshot, issued)
+
+
+OrderDependency = Annotated[OrderProgress | None, Depends(get_flight_order)]
+
+
+class _OrderWriter:
+    def __init__(
+        self, tablet_map: MapDependency, clock: ClockDependency, wait: ConfirmationDependency
+    ) -> None:
+        if clock is None or clock.has_ended:
+            raise HTTPException(409, "the run has finished, so no drone can get an order")
+        self._map, self._clock, self._confirmation = tablet_map, clock, wait
+
+    async def issue_order(self, order: FlightOrder) -> OrderProgress:
+        """It takes the present time, whatever `at_s` the page has sent."""
+        tablet_map, store = self._map, self._map.annotations
+        snapshot = await run_in_threadpool(tablet_map.archive.read_snapshot, float("inf"))
+        latest = await run_in_threadpool(_read_order, tablet_map, snapshot, True)
+        now = max(snapshot.t, self._clock.get_time(), tablet_map.layout.sortie_start_s)
+        issued = latest.create_successor(now, order)
+        write = await run_in_threadpool(store.write_flight_order, issued)
+        await self._confirmation.wait_for_quorum(lambda: store.are_saved([write]))
+        return _measure_progress(tablet_map, snapshot, issued)
+
+
+_WriterDependency = Annotated[_OrderWriter, Depends()]
+
+
+@router.put("/flight-order", responses=_RESPONSES)
+async def set_flight_order(writer: _WriterDependency, body: NewOrder) -> OrderProgress:
+    """Give all drones of the sortie an order, which replaces the last one of any tablet.
+
+    It is on the air even if the answer is 202.
+    """
+    return await writer.issue_order(FlightOrder[body.order.upper()])
+
+
+@router.delete("/flight-order", status_code=204, responses=_RESPONSES)
+async def withdraw_flight_order(writer: _WriterDependency) -> None:
+    """Let the drones take off again, and resume their work."""
+    await writer.issue_order(FlightOrder.NONE)
