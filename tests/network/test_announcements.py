@@ -56,7 +56,7 @@ def test_the_greatest_shared_value_reaches_every_node_and_outlasts_its_sender(ra
         testbed.start_node(node_id)
     testbed.run_for(20)
     assert [host.mesh.get_shared_value() for host in testbed.hosts.values()] == [b"b"] * 5
-    assert list_announcements(testbed)[1:] == [b"nonce"] * 4
+    assert [testbed.get_mesh(n).get_announcement(0) for n in range(1, 5)] == [b"nonce"] * 4
 
 
 def test_only_a_tablet_announces_and_only_a_few_bytes():

@@ -103,6 +103,9 @@ def test_recall_brings_every_drone_home_with_its_evidence(swarm):
     for node_id in swarm.plan.drone_ids:
         position = swarm.simulator.hosts[node_id]._drone.motion.get_position(swarm.now)
         assert math.dist(position, swarm.plan.entrance) < 3
+    for node_id in swarm.plan.tablet_ids:  # No viewer stores their registers.
+        state = swarm.get_node(node_id).operator_state
+        state.stored_writes = dict(state.client.registers.writes)
     swarm.drain()
     tiles = swarm.read_tiles()
     assert all(tiles[ack["tile"]][0] >= ack["version"] for ack in swarm.read_history("ack"))

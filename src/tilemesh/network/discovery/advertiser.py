@@ -247,11 +247,7 @@ class Advertiser:
         context = self._context
         self._counter += 1
         is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
-        has_announcement = is_due or self.announcements.has_changes
-        announcement = self.announcements.pop_shared_value()
-        if has_announcement and announcement is None:
-            announcement = self.announcements.pop_announcement()
-        beacon = self._create_beacon(announcement)
+        beacon = self._create_beacon(self.announcements.pop_beacon_field(bool(is_due)))
         flags = self._get_flags(beacon) | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         if self.is_relay:
             max_count = len(self._plan.tablet_ids) + _MAX_CHANGE_COUNT

@@ -26,6 +26,7 @@ class AnnouncementTable:
         self._repeat_counts: dict[int, int] = {}
         self.shared_value, self._shared_count = b"", 0
         """`_shared_count` beacons carry it in a row, and then every second one."""
+        self._is_due = False
 
     @property
     def has_changes(self) -> bool:
@@ -70,11 +71,14 @@ class AnnouncementTable:
             self.shared_value, self._shared_count = value, _REPEAT_COUNT
         return is_greater
 
-    def pop_shared_value(self) -> Announcement | None:
-        """Return it if the next beacon is to carry it."""
-        is_due = bool(self.shared_value) and self._shared_count > 0
-        self._shared_count = self._shared_count - 1 if is_due else 1
-        return Announcement(_SHARED_INDEX, 0, self.shared_value) if is_due else None
+    def pop_beacon_field(self, is_due: bool) -> Announcement | None:
+        """An announcement that `is_due`, or has changed, may wait for the shared value."""
+        self._is_due |= is_due or self.has_changes
+        if self.shared_value and self._shared_count > 0:
+            self._shared_count -= 1
+            return Announcement(_SHARED_INDEX, 0, self.shared_value)
+        is_due, self._is_due, self._shared_count = self._is_due, False, 1
+        return self.pop_announcement() if is_due else None
 
     def pop_announcement(self) -> Announcement | None:
         """Return the one for the next beacon: a new version, or else each in turn."""

@@ -202,7 +202,12 @@ class Navigation:
                     has_awaited_launch=self._has_awaited_launch,
                     verification=self._verification,
                 )
-                if state.phase is FlightPhase.LANDED and not self._has_awaited_launch:
+                is_restart = now > self._plan.get_launch_time_s(self._node_id) + _ORDER_TIMEOUT_S
+                if (
+                    state.phase is FlightPhase.LANDED
+                    and is_restart
+                    and not self._has_awaited_launch
+                ):
                     self.navigator.grounded_until = now + _ORDER_TIMEOUT_S
         return self.navigator
 
