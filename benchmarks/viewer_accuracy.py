@@ -21,6 +21,7 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_plan import UPRIGHT_HEADROOM_M, Space
 from tilemesh.viewer.routing import BodySize
+from tilemesh.viewer.stairs import find_stairs
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.world.raycast import RayCaster
 from tilemesh.world.world import load_building
@@ -60,6 +61,21 @@ def check_plans(tablet_map, plans, caster):
         hole=len(holes),
         hole_with_true_floor=int(np.sum(measure_columns(caster, holes)[0] <= STEP_M)),
     )
+
+
+def check_stairs(tablet_map, plans, caster):
+    """Count the flights on the plans, and those under which the true surface has no treads."""
+    counts, origin = Counter(), tablet_map.grid.origin[:2]
+    for plan in plans:
+        for flight in find_stairs(plan, origin):
+            points = np.linspace(flight.bottom, flight.top, 60)[6:-6]
+            elevations_m = plan.elevation_m[*((points - origin) / plan.pixel_m).astype(int).T]
+            z_m = plan.floor.level_m + np.linspace(elevations_m[0], elevations_m[-1], len(points))
+            true_z_m = z_m - measure_columns(caster, np.column_stack([points, z_m]))[0]
+            is_flat = np.abs(np.diff(true_z_m)) < 1e-3
+            has_treads = is_flat.mean() > 0.5 and len(set(true_z_m[1:][is_flat].round(2))) >= 3
+            counts["with true treads" if has_treads else "without"] += 1
+    return counts
 
 
 def check_measurements(tablet_map, snapshot, caster):
@@ -122,6 +138,7 @@ def check_run(run_directory, times_s, target_count):
         snapshot = tablet_map.archive.read_snapshot(at_s)
         plans = [tablet_map.get_floor_plan(snapshot, floor) for floor in tablet_map.floors]
         results[at_s, "plan pixels"] = check_plans(tablet_map, plans, caster), []
+        results[at_s, "stair flights"] = check_stairs(tablet_map, plans, caster), []
         results[at_s, "hole width errors"] = check_measurements(tablet_map, snapshot, caster), []
         for body in BODIES:
             counts, is_found = Counter(), defaultdict(list)

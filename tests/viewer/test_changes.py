@@ -15,7 +15,12 @@ from tilemesh.viewer.changes import Change, ChangeLog
 def test_hole_is_a_change_from_when_both_faces_are_gone_until_it_closes(monkeypatch):
     log = create_log(monkeypatch, (10, 0, 4), (20, 1, 4), (30, 1, 0))
     changes = {t: log.list_changes(Snapshot(t, {}, None)) for t in (35, 5, 25, 15)}
-    assert changes == {5: [], 15: [], 25: [Change(1, (1, 1), (3, 3), 4, 10, z_m=3.25)], 35: []}
+    assert changes == {
+        5: [],
+        15: [],
+        25: [Change(1, (1, 1), (3, 3), 4, 10, "gone", 3.25, 10)],
+        35: [],
+    }
 
 
 @pytest.mark.parametrize(("t", "side", "change_count"), [(10, 2, 0), (10, 3, 1), (3, 3, 0)])
@@ -26,7 +31,9 @@ def test_small_or_short_lived_surface_is_no_change(monkeypatch, t, side, change_
 
 def test_hole_of_one_square_metre_in_stable_surface_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 0, 2), (30, 1, 2))
-    assert log.list_changes(Snapshot(30, {}, None)) == [Change(1, (1, 1), (2, 2), 1, 30, z_m=3.25)]
+    assert log.list_changes(Snapshot(30, {}, None)) == [
+        Change(1, (1, 1), (2, 2), 1, 30, "gone", 3.25, 30)
+    ]
 
 
 def test_hole_of_one_cell_is_a_change(monkeypatch):
@@ -48,7 +55,27 @@ def test_stable_surface_is_a_change_whatever_the_error_radius(monkeypatch):
 
 def test_change_has_the_time_of_its_latest_growth(monkeypatch):
     log = create_log(monkeypatch, (10, 0, 4), (10, 1, 4), (90, 0, 5), (90, 1, 5))
-    assert [change.t for change in log.list_changes(Snapshot(90, {}, None))] == [90]
+    assert [(c.first_t, c.t) for c in log.list_changes(Snapshot(90, {}, None))] == [(10, 90)]
+
+
+def test_earlier_part_of_a_hole_is_left_out_of_later_changes(monkeypatch):
+    log = create_log(monkeypatch, (30, 0, 3), (30, 1, 3), (90, 0, 5), (90, 1, 5))
+    areas_m2 = {
+        since_s: [change.area_m2 for change in log.list_changes(Snapshot(90, {}, None), since_s)]
+        for since_s in (0, 60, 100)
+    }
+    assert areas_m2 == {0: [6.25], 60: [4], 100: []}
+
+
+def test_debris_where_an_obstacle_has_gone_is_a_change(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0), (60, 1, 0), (90, 1, 0))
+    for view in log._archive.list_views(0)[1::2]:
+        view.data[2:6, 2:6, 2] = CELL_OCCUPIED
+    changes = {
+        (t, since_s): [change.kind for change in log.list_changes(Snapshot(t, {}, None), since_s)]
+        for t, since_s in [(30, 0), (60, 40), (60, 70), (90, 70)]
+    }
+    assert list(changes.values()) == [["gone"], ["debris"], [], ["gone"]]
 
 
 def test_hole_under_a_fallen_deck_is_a_change_of_its_own(monkeypatch):
@@ -93,7 +120,7 @@ def test_slab_that_moves_by_its_error_radius_is_no_change(monkeypatch):
 @pytest.mark.parametrize(
     ("t", "side", "layer", "radius_code", "expected"),
     [
-        (30, 3, 1, 0, [Change(1, (1, 1), (2.5, 2.5), 2.25, 30, "debris", 4)]),
+        (30, 3, 1, 0, [Change(1, (1, 1), (2.5, 2.5), 2.25, 30, "debris", 4, 30)]),
         (30, 2, 1, 0, []),
         (10, 3, 1, 0, []),
         (30, 3, 4, 0, []),

@@ -298,14 +298,14 @@ def test_collapse_is_of_the_floor_whose_plan_shows_it(half_level_run, monkeypatc
 def test_collapse_of_a_deck_is_on_the_sheets_of_both_floors_that_show_it(
     half_level_run, tmp_path, monkeypatch, floor
 ):
-    change = Change(0, (8.0, 3.0), (10.0, 5.0), 4.0, 30.0, "gone", 2.0)
+    change = Change(0, (8.0, 3.0), (10.0, 5.0), 4.0, 30.0, "gone", 2.0, 30.0)
     monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: [change])
     monkeypatch.setattr(
         "tilemesh.viewer.tablet_map.find_decks",
         lambda _, plan, cells: [replace(plan.floor, level_m=1.7, deck=1)] * (plan.floor.index == 0),
     )
     (path,) = export_map(half_level_run, tmp_path / "map.pdf", floor=floor)
-    assert "Changed at 30 s" in subprocess.check_output(["pdftotext", path, "-"], text=True)
+    assert "Changed at 0:30" in subprocess.check_output(["pdftotext", path, "-"], text=True)
 
 
 def test_inspect_lists_a_marker_of_another_floor_on_its_surface(half_level_run, open_page):
@@ -367,7 +367,7 @@ def test_page_stays_on_a_deck_after_a_reload(mezzanine_run, open_page):
 
 
 def test_page_shows_a_change_on_its_deck(mezzanine_run, open_page, monkeypatch):
-    change = Change(0, (12.0, 4.0), (14.0, 6.0), 4.0, 30.0, "gone", 3.25)
+    change = Change(0, (12.0, 4.0), (14.0, 6.0), 4.0, 30.0, "gone", 3.25, 30.0)
     monkeypatch.setattr(ChangeLog, "list_changes", lambda *_: [change])
     changes = create_client(mezzanine_run).get("/api/changes").json()
     with serve_finished_run(mezzanine_run) as url:

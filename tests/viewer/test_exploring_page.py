@@ -8,6 +8,7 @@ from playwright.sync_api import expect
 
 from testbed.viewer.swarm import SteppedSwarm, advance_mission
 from tilemesh.scenario.loader import load_scenario
+from tilemesh.viewer.time_text import format_duration
 from tilemesh.viewer.trust import Freshness
 from tilemesh.world.world import build_world
 
@@ -96,7 +97,7 @@ def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
     assert tablet.fetch_json("changes?at_s=125") == []
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=1").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
-    assert b"Changed at 1" in text.stdout
+    assert b"Changed at 2:" in text.stdout
     tablet.press_button("Dismiss")
     tablet.load_page()
     tablet.wait_for_state("state.changes.length")
@@ -141,7 +142,7 @@ def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
     expect(tablet.page.locator("#floor-0")).to_contain_text(re.compile(r"\d+ (s|min) ago"))
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=0").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
-    assert f"this floor were observed {ages_s[0]:.0f} s ago".encode() in text.stdout
+    assert f"this floor were observed {format_duration(ages_s[0])} ago".encode() in text.stdout
     tablet.select_floor(0)
     tablet.press_button("Route")
     tablet.tap_position((10, 3, 0))

@@ -37,13 +37,24 @@ def export_run(
         typer.Option(help="Divide triangles to this edge length, so vertex colours hold detail."),
     ] = None,
     tablet: _Tablet = None,
+    route: Annotated[
+        tuple[int, float, float] | None,
+        typer.Option(metavar="FLOOR X Y", help="Add a person's route to this point to a PDF."),
+    ] = None,
+    since_sortie: Annotated[
+        int | None, typer.Option(metavar="N", help="Compare a PDF's plans with this sortie's map.")
+    ] = None,
 ) -> None:
     """Write the map that the tablet held, in metres."""
     from tilemesh.cli.compilation import report_compilation
     from tilemesh.viewer.exports import export_map
+    from tilemesh.viewer.exports.content import Handover
+    from tilemesh.viewer.tablet_map import RouteRequest
 
+    handover = Handover(RouteRequest(*route) if route else None, since_sortie)
     with _report_bad_input(), report_compilation():
-        for path in export_map(run_directory, output_path, at_s, floor, spacing_m, tablet):
+        paths = export_map(run_directory, output_path, at_s, floor, spacing_m, tablet, handover)
+        for path in paths:
             typer.echo(path)
 
 

@@ -19,6 +19,7 @@ from tilemesh.viewer.access import AccessMiddleware
 from tilemesh.viewer.annotations import DeletedMarkerError, RevisionConflictError
 from tilemesh.viewer.api import (
     annotations,
+    changes,
     downloads,
     flight_order,
     navigation,
@@ -52,6 +53,7 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     app.state.tablet_map, app.state.clock = tablet_map, clock
     for module in (
         status,
+        changes,
         progress,
         tiles,
         navigation,

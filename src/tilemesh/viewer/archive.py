@@ -162,6 +162,12 @@ class MapArchive:
                 bisect.bisect(self._views, after_sequence, key=lambda v: v.sequence) :
             ]
 
+    def read_status_time(self, before_s: float) -> float | None:
+        """Return the time of the last status before `before_s`."""
+        with self._lock:
+            status = self._store.read_status(math.nextafter(before_s, -math.inf))
+            return status.t if status else None
+
     def get_first_view_time(self) -> float | None:
         with self._lock:
             return self._views[0].t if self._views else None

@@ -10,6 +10,7 @@ from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.changes import CellHistory, Change, find_changes
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus
+from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.viewer.archive import MapArchive, Snapshot
 
 __all__ = ["Change", "ChangeLog"]
@@ -36,18 +37,29 @@ class ChangeLog:
         self._lock = threading.Lock()
         self._sequence = 0
         self._histories = defaultdict[int, _TileHistory](_TileHistory)
-        self._cached: tuple[object, object, list[Change]] = None, None, []
+        self._cached: tuple[object, object, dict[float, list[Change]]] = None, None, {}
 
-    def list_changes(self, snapshot: Snapshot) -> list[Change]:
-        """Return the changes that are in the map of `snapshot`, the latest first."""
+    def list_changes(self, snapshot: Snapshot, since_s: float = 0.0) -> list[Change]:
+        """Return the changes from `since_s` on in the map of `snapshot`, the latest first."""
         status = snapshot.status or SwarmStatus(0, [], [], [])
         inputs = status.tile_uncertainties, status.changed_cells
         with self._lock:
             if self._cached[0] is not snapshot.views or self._cached[1] != inputs:
                 for view in self._archive.list_views(self._sequence):
                     self._record_view(view)
-                self._cached = snapshot.views, inputs, self._find_changes(snapshot.t, status)
-            return self._cached[2]
+                self._cached = snapshot.views, inputs, {}
+            if since_s not in (changes := self._cached[2]):
+                changes[since_s] = self._find_changes(snapshot.t, status, since_s)
+            return changes[since_s]
+
+    def list_mapped_tiles(self, at_s: float) -> set[int]:
+        """Return the tiles with surface at `at_s`, among the views that `list_changes` has read."""
+        with self._lock:
+            return {
+                tile
+                for tile, history in self._histories.items()
+                if (history.find_state(at_s).cells == CELL_OCCUPIED).any()
+            }
 
     def _record_view(self, view: StoredView) -> None:
         self._sequence = view.sequence
@@ -59,9 +71,11 @@ class ChangeLog:
                 history.states.append((view.t, state))
             history.version, history.view = view.version, decoded
 
-    def _find_changes(self, at_s: float, status: SwarmStatus) -> list[Change]:
+    def _find_changes(self, at_s: float, status: SwarmStatus, since_s: float) -> list[Change]:
         states = {tile: history.find_state(at_s) for tile, history in self._histories.items()}
         for tile in status.changed_cells.keys() & states.keys():
             states[tile] = states[tile].restore_changes(status.changed_cells[tile])
+        if since_s:
+            states = {tile: state.drop_earlier_changes(since_s) for tile, state in states.items()}
         changes = find_changes(self._archive.layout, states, status.tile_uncertainties)
         return sorted((change for change, _ in changes), key=lambda change: -change.t)

@@ -57,7 +57,7 @@ _SHAFT_DEPTH_M: Final = 1.0
 """The evidence of a hole lies up to this far below its surface."""
 MAX_ROOM_HEIGHT_M: Final = 3.0
 """Space further above the floor's level, such as a roof or a gallery, does not decide a pixel."""
-_MAX_RISER_M: Final = 0.4
+MAX_RISER_M: Final = 0.4
 """The largest step between neighbouring pixels of one walkable surface."""
 _RIM_PIXELS: Final = 2
 """A hole's edge is this far at most from the cells that rays have passed through."""
@@ -80,7 +80,7 @@ class Space(IntEnum):
 WALKABLE_SPACES: Final = (Space.FREE, Space.LOW, Space.SLOPE)
 LEGEND: Final = {
     Space.FREE: ("Verified floor", "#ffffff"),
-    Space.SLOPE: ("Slope, stairs, rubble", "#a9d4f5"),
+    Space.SLOPE: ("Slope or rubble", "#a9d4f5"),
     Space.LOW: (f"Headroom under {UPRIGHT_HEADROOM_M} m", "#ffc233"),
     Space.HOLE: ("Hole or drop", "#e0202e"),
     Space.BLOCKED: ("Blocked", "#1b2028"),
@@ -232,8 +232,8 @@ def _classify_off_level_surfaces(spaces: NDArray[np.uint8], elevation: NDArray[n
     # Even rows and columns are pixels; the elements between them are the steps that join them.
     graph = np.zeros((2 * spaces.shape[0] - 1, 2 * spaces.shape[1] - 1), bool)
     graph[::2, ::2] = np.isfinite(elevation)
-    graph[1::2, ::2] = np.abs(np.diff(elevation, axis=0)) <= _MAX_RISER_M
-    graph[::2, 1::2] = np.abs(np.diff(elevation, axis=1)) <= _MAX_RISER_M
+    graph[1::2, ::2] = np.abs(np.diff(elevation, axis=0)) <= MAX_RISER_M
+    graph[::2, 1::2] = np.abs(np.diff(elevation, axis=1)) <= MAX_RISER_M
     components = ndimage.label(graph)[0][::2, ::2]
     is_level = mark_level_pixels(elevation)
     is_connected = np.isin(components, components[is_level])
@@ -322,7 +322,7 @@ def _limit_headroom(
     np.fmin(headroom, edge_headroom, out=headroom)
     excess_m = np.where(is_walkable, elevation + headroom - ceilings_m, 0)
     highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
-    headroom -= np.where(highest_m - elevation <= _MAX_RISER_M, highest_m - elevation, 0)
+    headroom -= np.where(highest_m - elevation <= MAX_RISER_M, highest_m - elevation, 0)
     is_low = (headroom < UPRIGHT_HEADROOM_M) | (verdicts == Verdict.LOW)
     spaces[is_walkable & is_low] = Space.LOW
     spaces[is_walkable & (headroom < _CRAWL_HEADROOM_M)] = Space.BLOCKED

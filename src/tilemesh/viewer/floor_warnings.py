@@ -8,10 +8,13 @@ from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.time_text import format_clock, format_duration
 from tilemesh.viewer.trust import Freshness, FreshnessReport
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 
-_MAX_CHANGE_COUNT: Final = 3
+MAX_CHANGE_COUNT: Final = 3
+_MIN_GROWTH_DELAY_S: Final = 45.0
+"""Scouts take about this long to map one collapse."""
 _MAX_RECORD_AGE_S: Final = 5.0
 """A running tablet stores a status every second."""
 _CHANGE_TEXTS: Final = {
@@ -43,10 +46,12 @@ def list_record_warnings(snapshot: Snapshot) -> list[str]:
     return warnings
 
 
-def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor) -> list[str]:
-    """Return the most severe warning first."""
+def list_floor_warnings(
+    tablet_map: TabletMap, snapshot: Snapshot, floor: Floor, since_s: float = 0.0
+) -> list[str]:
+    """Return the most severe warning first. Changes before `since_s` are left out."""
     trust, progress = tablet_map.get_trust(snapshot), tablet_map.get_progress(snapshot, floor)
-    changes = [c for c in tablet_map.list_changes(snapshot) if c.floor == floor.index]
+    changes = [c for c in tablet_map.list_changes(snapshot, since_s) if c.floor == floor.index]
     warnings = list_record_warnings(snapshot)
     if failure := snapshot.storage_failure:
         warnings.append(f"The map is frozen, since the tablet cannot store updates: {failure}.")
@@ -57,7 +62,7 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
             if floor.index in trust.stalled_floors
             else "Cut off: no radio contact"
         )
-        warnings.append(f"{cause} for {duration_s:.0f} s. The map may be out of date.")
+        warnings.append(f"{cause} for {format_duration(duration_s)}. The map may be out of date.")
     tiles = list_layer_tiles(tablet_map.grid, floor.layers)
     shards = {tablet_map.select_layout(snapshot).tile_shards[tile] for tile in tiles}
     stalls = snapshot.status.stalls if snapshot.status else []
@@ -79,13 +84,13 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
             else ": not reached yet, or cut off"
         )
         warnings.append(f"No drone has been heard from this floor{ending}.")
-    warnings += (_describe_change(tablet_map, snapshot, c) for c in changes[:_MAX_CHANGE_COUNT])
-    if changes[_MAX_CHANGE_COUNT:]:
-        warnings.append(f"Earlier changes: {len(changes) - _MAX_CHANGE_COUNT}.")
+    warnings += (describe_change(tablet_map, snapshot, c) for c in changes[:MAX_CHANGE_COUNT])
+    if changes[MAX_CHANGE_COUNT:]:
+        warnings.append(f"Earlier changes: {len(changes) - MAX_CHANGE_COUNT}.")
     observed_s = ObservationTimes(tablet_map.layout, snapshot).compute_floor_time(floor)
     if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
         warnings.append(
-            f"Parts of this floor were observed {age_s:.0f} s ago. "
+            f"Parts of this floor were observed {format_duration(age_s)} ago. "
             "A collapse since then may not be on this plan."
         )
     drones = [drone for drone in trust.roster.heard_drones if drone.floor == floor.index]
@@ -120,13 +125,16 @@ def list_floor_warnings(tablet_map: TabletMap, snapshot: Snapshot, floor: Floor)
     return warnings
 
 
-def _describe_change(tablet_map: TabletMap, snapshot: Snapshot, change: Change) -> str:
+def describe_change(tablet_map: TabletMap, snapshot: Snapshot, change: Change) -> str:
     """Name the level if the floor has decks, since their sheets share the floor's warnings."""
     level, area = "", f"{change.area_m2:.{2 * (change.area_m2 < 1)}f}"
     if tablet_map.list_decks(snapshot, tablet_map.floors[change.floor]):
         level = f", level {tablet_map.select_change_level(snapshot, change).level_m:.1f} m"
+    time = format_clock(change.first_t)
+    if change.t - change.first_t > _MIN_GROWTH_DELAY_S:
+        time += f" to {format_clock(change.t)}"
     return (
-        f"Changed at {change.t:.0f} s: {area} m² of {_CHANGE_TEXTS[change.kind]} at "
+        f"Changed at {time}: {area} m² of {_CHANGE_TEXTS[change.kind]} at "
         f"x {change.minimum[0]:.0f} to {change.maximum[0]:.0f} m, "
         f"y {change.minimum[1]:.0f} to {change.maximum[1]:.0f} m{level}."
     )

@@ -5,7 +5,7 @@ import threading
 from collections.abc import Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Final
+from typing import Final, NamedTuple
 
 import numpy as np
 
@@ -47,6 +47,17 @@ _CACHED_VIEWS_PER_TILE: Final = 3
 _CACHED_PLANNER_COUNT: Final = 3
 _DECK_TOLERANCE_M: Final = 0.35
 """A point this far below the level of a deck is on that deck."""
+
+
+class RouteRequest(NamedTuple):
+    floor: int
+    x_m: float
+    y_m: float
+    z_m: float | None = None
+    """Selects one of stacked surfaces. None stands for the one on the floor's plan."""
+    body: BodySize = DEFAULT_PERSON
+    start: Vector | None = None
+    """None stands for the entrance."""
 
 
 class TabletMap:
@@ -184,11 +195,11 @@ class TabletMap:
         height_m = position[2] - floor.level_m - float(plan.elevation_m[pixel])
         return height_m, plan.spaces[pixel] in WALKABLE_SPACES
 
-    def list_changes(self, snapshot: Snapshot) -> list[Change]:
+    def list_changes(self, snapshot: Snapshot, since_s: float = 0.0) -> list[Change]:
         """A sunken half level's collapse is of the floor above, whose plan alone shows it."""
         return [
             replace(change, floor=change.floor + self._is_sunken(snapshot, change))
-            for change in self.changes.list_changes(snapshot)
+            for change in self.changes.list_changes(snapshot, since_s)
         ]
 
     def select_change_level(self, snapshot: Snapshot, change: Change) -> Floor:
@@ -247,6 +258,16 @@ class TabletMap:
         plan = self.select_plan(snapshot, floor, z_m)
         planner = self._get_planner(snapshot, body)
         return planner.find_route(start or self.layout.entrance, plan, x_m, y_m, hazards or {}, z_m)
+
+    def answer_route(self, snapshot: Snapshot, request: RouteRequest) -> Route:
+        """Return the route around the present hazard markers. Its `hazards` are their ids."""
+        markers = [v for marker in self.annotations.read_markers() for v in marker.list_versions()]
+        floor, x_m, y_m, z_m, body, start = request
+        hazards = self.locate_hazards(markers)
+        route = self.find_route(
+            snapshot, body, self.get_floor(floor), x_m, y_m, start, hazards, z_m
+        )
+        return replace(route, hazards=list(dict.fromkeys(markers[i].id for i in route.hazards)))
 
     def list_reachable_floors(self, snapshot: Snapshot) -> list[int]:
         """Return the floors that a route for DEFAULT_PERSON reaches from the entrance."""

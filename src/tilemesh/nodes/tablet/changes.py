@@ -55,6 +55,8 @@ class Change:
     """Mapped surface has become free space or has moved, or free space has become surface."""
     z_m: float = 0.0
     """The median height of the tops of its cells."""
+    first_t: float = 0.0
+    """The mission time at which its first square metre changed on the tablet."""
 
 
 class CellHistory(NamedTuple):
@@ -62,7 +64,8 @@ class CellHistory(NamedTuple):
 
     cells: NDArray[np.uint8]
     occupied_s: _Times
-    """When each cell became occupied, unless it was freed again within `_MIN_LIFETIME_S`."""
+    """When each cell became occupied, unless it was freed again within `_MIN_LIFETIME_S`.
+    This and `first_free_s` restart once a cell has been free for `_MIN_SMALL_LIFETIME_S`."""
     first_free_s: _Times
     freed_s: _Times
     """Since when each cell that was once occupied is free, or NaN."""
@@ -80,10 +83,13 @@ class CellHistory(NamedTuple):
         is_moved = previous is not None and is_stable.any() and mark_moved_cells(view, previous)
         is_free, time_s = cells == CELL_FREE, np.float32(t)
         is_freed = is_free & (self.occupied_s <= t - _MIN_LIFETIME_S)
-        occupied_s = np.where(is_free & ~is_freed, np.float32(np.inf), self.occupied_s)
+        is_refilled = (cells == CELL_OCCUPIED) & (self.freed_s <= t - _MIN_SMALL_LIFETIME_S)
+        is_reset = is_refilled | (is_free & ~is_freed)
+        occupied_s = np.where(is_reset, np.float32(np.inf), self.occupied_s)
+        first_free_s = np.where(is_refilled, self.freed_s, self.first_free_s)
         arrays = (
             np.where(cells == CELL_OCCUPIED, np.minimum(occupied_s, time_s), occupied_s),
-            np.where(is_free, np.minimum(self.first_free_s, time_s), self.first_free_s),
+            np.where(is_free, np.minimum(first_free_s, time_s), first_free_s),
             np.where(is_freed, np.fmin(self.freed_s, time_s), np.float32(np.nan)),
             np.where(is_moved & is_stable, time_s, self.moved_s),
         )
@@ -108,6 +114,16 @@ class CellHistory(NamedTuple):
                 occupied_s[index] = -np.inf if is_stable else t - _MIN_LIFETIME_S
         times_s = (array.reshape(TILE_CELLS) for array in arrays)
         return CellHistory(self.cells, *times_s)
+
+    def drop_earlier_changes(self, since_s: float) -> "CellHistory":
+        """Return the history in which a cell that changed before `since_s` has always been so."""
+        is_settled = self.mark_filled_cells() & (self.occupied_s < since_s)
+        return self._replace(
+            occupied_s=np.where(is_settled, -np.inf, self.occupied_s),
+            first_free_s=np.where(is_settled, np.inf, self.first_free_s),
+            freed_s=np.where(self.freed_s < since_s, np.nan, self.freed_s),
+            moved_s=np.where(self.moved_s < since_s, np.nan, self.moved_s),
+        )
 
     def mark_changed_cells(self) -> _Mask:
         return np.asarray(
@@ -249,10 +265,13 @@ def _describe_area(
     corners = np.array([positions.min(axis=0), positions.max(axis=0) + 1])[:, :2]
     (x0, y0), (x1, y1) = (corners * grid.cell_m + grid.origin[:2]).tolist()
     count = len(column_times_s)
-    t = round(sorted(column_times_s.values())[max(count - _MIN_COLUMN_COUNT, count // 2)], 1)
+    times_s = sorted(round(t, 1) for t in column_times_s.values())
+    t = times_s[max(count - _MIN_COLUMN_COUNT, count // 2)]
+    first_t = times_s[min(_CORE.size - 1, count // 2)]
     kind = _KINDS.get(int(changes[0]), "gone")
     z_m = round(grid.origin[2] + (float(np.median(positions[:, 2])) + 1) * grid.cell_m, 2)
-    return Change(floor, (x0, y0), (x1, y1), count * grid.cell_m**2, t, kind, z_m), changed_cells
+    area_m2 = count * grid.cell_m**2
+    return Change(floor, (x0, y0), (x1, y1), area_m2, t, kind, z_m, first_t), changed_cells
 
 
 def _mark_hole_cells(is_freed: _Mask, cells: NDArray[np.uint8]) -> _Mask:

@@ -66,6 +66,7 @@ def create_map_layout(plan: MissionPlan, tablet_id: int = TABLET_ID) -> MapLayou
         search_maximum=plan.search_maximum,
         site=plan.site,
         sortie_start_s=plan.sortie.start_s,
+        sortie_number=plan.sortie.number,
     )
 
 

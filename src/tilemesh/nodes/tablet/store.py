@@ -71,6 +71,7 @@ class MapLayout(msgspec.Struct, frozen=True):
     sortie_start_s: float = 0.0
     earlier_sorties: tuple["MapLayout", ...] = ()
     """Each has its own shards and drones, to which the statuses of its time refer."""
+    sortie_number: int = 0
 
     def select_sortie(self, t: float) -> "MapLayout":
         layouts = self, *reversed(self.earlier_sorties)

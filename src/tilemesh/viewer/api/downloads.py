@@ -7,13 +7,14 @@ import zipfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Final, Literal
+from typing import Annotated, Final, Literal
 
-from fastapi import APIRouter, HTTPException, Response
+from fastapi import APIRouter, Depends, HTTPException, Response
 
-from tilemesh.viewer.api.dependencies import MapDependency, SnapshotDependency
-from tilemesh.viewer.exports import SURFACE_EXTENSIONS, check_spacing_applies, write_export
-from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.api.dependencies import Coordinate, MapDependency, SnapshotDependency
+from tilemesh.viewer.api.navigation import RouteOptionsDependency
+from tilemesh.viewer.exports import SURFACE_EXTENSIONS, check_options_apply, write_export
+from tilemesh.viewer.exports.content import ExportContent, Handover
 
 _MEDIA_TYPES: Final = {
     "ply": "application/octet-stream",
@@ -36,6 +37,23 @@ _export_lock = threading.Lock()
 router = APIRouter(tags=["exports"])
 
 
+def _read_handover(
+    options: RouteOptionsDependency,
+    route_floor: int | None = None,
+    route_x: Coordinate | None = None,
+    route_y: Coordinate | None = None,
+    route_z: Coordinate | None = None,
+    since_sortie: int | None = None,
+) -> Handover:
+    if route_floor is not None and route_x is not None and route_y is not None:
+        return Handover(
+            options.create_request(route_floor, route_x, route_y, route_z), since_sortie
+        )
+    if (route_floor, route_x, route_y, route_z) != (None,) * 4:
+        raise ValueError("a route needs all of route_floor, route_x and route_y")
+    return Handover(None, since_sortie)
+
+
 @router.get(
     "/exports/map.{extension}",
     response_class=Response,
@@ -45,14 +63,18 @@ def download_export(
     tablet_map: MapDependency,
     snapshot: SnapshotDependency,
     extension: Literal["ply", "glb", "las", "pdf", "zip", "geojson", "kml", "tif.zip"],
+    handover: Annotated[Handover, Depends(_read_handover)],
     floor: int | None = None,
     spacing_m: float | None = None,
 ) -> Response:
-    """The map, or one `floor` of it. `zip` holds ROS occupancy maps, and `tif.zip` GeoTIFFs."""
-    check_spacing_applies(f".{extension}", spacing_m)
+    """The map, or one `floor` of it. `zip` holds ROS occupancy maps, and `tif.zip` GeoTIFFs.
+
+    A PDF also takes a route's target, with the options of `/route`, and `since_sortie`.
+    """
+    check_options_apply(f".{extension}", spacing_m, handover)
     stem = f"map-{snapshot.t:.0f}s" + ("" if floor is None else f"-floor{floor}")
     with _wait_for_export_lock(), tempfile.TemporaryDirectory() as directory:
-        content = ExportContent(tablet_map, snapshot, floor, spacing_m, _MAX_FACE_COUNT)
+        content = ExportContent(tablet_map, snapshot, floor, spacing_m, _MAX_FACE_COUNT, handover)
         if f".{extension}" in SURFACE_EXTENSIONS:
             content.check_surface()
         if suffix := _ZIPPED_SUFFIXES.get(extension):

@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import Annotated, Any
 
 import numpy as np
-from fastapi import APIRouter, Query
+from fastapi import APIRouter, Depends, Query
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
@@ -29,6 +29,8 @@ from tilemesh.viewer.routing import (
     Reason,
     Traveler,
 )
+from tilemesh.viewer.stairs import list_stair_lines
+from tilemesh.viewer.tablet_map import RouteRequest
 from tilemesh.viewer.trust import Freshness
 
 router = APIRouter(tags=["navigation"])
@@ -55,6 +57,8 @@ class Plan(ApiModel):
     """A lower bound of the open height above a walkable surface, rounded down; otherwise 0."""
     elevation_dm: str
     """Signed height of a walkable surface above `level_m`; otherwise 0."""
+    stair_lines: list[list[tuple[float, float]]]
+    """The symbols of the slopes that are shaped like stairs, as lines of x and y."""
     tiles: list[int]
     """The tiles that the plan was computed from."""
     versions: list[int]
@@ -134,15 +138,52 @@ def get_plan(
         elevation_dm=_encode_raster(
             np.clip(plan.elevation_m * 10, -127, 127).round().astype(np.int8)
         ),
+        stair_lines=list_stair_lines(plan, tablet_map.grid.origin[:2]),
         tiles=list(tiles),
         versions=[snapshot.get_version(tile) for tile in tiles],
     )
+
+
+class RouteOptions:
+    """The query parameters that say who takes a route, and from where."""
+
+    def __init__(
+        self,
+        traveler: Traveler = "person",
+        width_m: Annotated[
+            float,
+            Query(
+                gt=0, le=MAX_WIDTH_M, description="Rounded up to whole pixels (person) or cells."
+            ),
+        ] = 0.5,
+        height_m: Annotated[
+            float | None,
+            Query(gt=0, le=5, description="Default: 1.5 for a person, 0.5 for a drone."),
+        ] = None,
+        start: Annotated[
+            list[Coordinate] | None,
+            Query(min_length=3, max_length=3, description="x, y and z. Default: the entrance."),
+        ] = None,
+        crosses_bridges: Annotated[
+            bool, Query(description="Let a person cross ground of 1 m or less between two drops.")
+        ] = False,
+    ) -> None:
+        height_m = height_m or (1.5 if traveler == "person" else 0.5)
+        self._body = BodySize(traveler, width_m, height_m, crosses_bridges)
+        self._start = (start[0], start[1], start[2]) if start else None
+
+    def create_request(self, floor: int, x_m: float, y_m: float, z_m: float | None) -> RouteRequest:
+        return RouteRequest(floor, x_m, y_m, z_m, self._body, self._start)
+
+
+RouteOptionsDependency = Annotated[RouteOptions, Depends()]
 
 
 @router.get("/route")
 def get_route(
     tablet_map: MapDependency,
     snapshot: SnapshotDependency,
+    options: RouteOptionsDependency,
     floor: int,
     x: float,
     y: float,
@@ -150,38 +191,13 @@ def get_route(
         Coordinate | None,
         Query(description="Selects one of stacked surfaces. Default: the one on the floor's plan."),
     ] = None,
-    traveler: Traveler = "person",
-    width_m: Annotated[
-        float,
-        Query(gt=0, le=MAX_WIDTH_M, description="Rounded up to whole pixels (person) or cells."),
-    ] = 0.5,
-    height_m: Annotated[
-        float | None, Query(gt=0, le=5, description="Default: 1.5 for a person, 0.5 for a drone.")
-    ] = None,
-    start: Annotated[
-        list[Coordinate] | None,
-        Query(min_length=3, max_length=3, description="x, y and z. Default: the entrance."),
-    ] = None,
-    crosses_bridges: Annotated[
-        bool, Query(description="Let a person cross ground of 1 m or less between two drops.")
-    ] = False,
 ) -> RouteAnswer:
     """A route through known free space, or the reason why there is none."""
-    height_m = height_m or (1.5 if traveler == "person" else 0.5)
-    body = BodySize(traveler, width_m, height_m, crosses_bridges)
-    start_m = (start[0], start[1], start[2]) if start else None
-    markers = [
-        v for marker in tablet_map.annotations.read_markers() for v in marker.list_versions()
-    ]
-    hazards = tablet_map.locate_hazards(markers)
-    route = tablet_map.find_route(
-        snapshot, body, tablet_map.get_floor(floor), x, y, start_m, hazards, z
-    )
+    route = tablet_map.answer_route(snapshot, options.create_request(floor, x, y, z))
     states = tablet_map.get_trust(snapshot).states
     tiles = list(range(tablet_map.grid.tile_count)) if route.reason else route.tiles
-    hazard_ids = list(dict.fromkeys(markers[index].id for index in route.hazards))
     return RouteAnswer(
-        **vars(replace(route, tiles=tiles, hazards=hazard_ids)),
+        **vars(replace(route, tiles=tiles)),
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in tiles],
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),

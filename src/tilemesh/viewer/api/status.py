@@ -1,7 +1,5 @@
 """The layout of the mission, and its progress."""
 
-from dataclasses import dataclass
-
 from fastapi import APIRouter
 
 from tilemesh.protocol.geometry import Vector
@@ -15,11 +13,12 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.api.flight_order import OrderDependency, OrderProgress
 from tilemesh.viewer.api.recovery import StalledRegion, list_shard_floors, list_stalled_regions
-from tilemesh.viewer.changes import Change
-from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, list_source_tiles
+from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND
 from tilemesh.viewer.floor_warnings import find_gap_start
 from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes, OlderFloor
+from tilemesh.viewer.sorties import SortieStart, list_sorties
+from tilemesh.viewer.stairs import STAIRS_LABEL
 from tilemesh.viewer.uncertainty import get_tile_uncertainty
 from tilemesh.viewer.verification import CLAIM
 
@@ -56,6 +55,7 @@ class Layout(ApiModel):
     unverified_label: str
     unverified_color: str
     """Covers walkable floor that is only mapped."""
+    stairs_label: str
     verification_claim: str
     silence_timeout_s: float
     """A drone that has not been heard for longer is silent."""
@@ -187,20 +187,12 @@ class Status(ApiModel):
     """The region's tiles that have been seen since it was marked."""
     archive: ArchiveProgress | None
     """Null unless the drones' radio time is limited."""
+    sorties: list[SortieStart]
+    """Those that this tablet has taken part in by `t`, the earliest first."""
     priority_unseen_m2: float
     """The floor of `priority_seen_tiles` that may not have been; see `older_floor`."""
     flight_order: OrderProgress | None
     """As `GET /api/flight-order`."""
-
-
-@dataclass(frozen=True, kw_only=True)
-class VersionedChange(Change):
-    """An area that differs from the earlier map, with the `versions` of the `tiles` around it."""
-
-    level_m: float
-    """Of the floor or deck whose plan shows it."""
-    tiles: list[int]
-    versions: list[int]
 
 
 @router.get("/layout")
@@ -223,6 +215,7 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
         ],
         unverified_label=UNVERIFIED_LEGEND[0],
         unverified_color=UNVERIFIED_LEGEND[1],
+        stairs_label=STAIRS_LABEL,
         verification_claim=CLAIM,
         silence_timeout_s=tablet_map.layout.silence_timeout_s,
         observation_timeout_s=OBSERVATION_TIMEOUT_S,
@@ -301,32 +294,10 @@ def get_status(
         archive=ArchiveProgress.model_validate(status.archive, from_attributes=True)
         if status and status.archive
         else None,
+        sorties=list_sorties(tablet_map.layout, snapshot.t),
         priority_unseen_m2=sum(
             item.area_m2
             for item in older_floor
             if region and item.tile in seen_times and item.observed_s < region.t
         ),
     )
-
-
-@router.get("/changes")
-def list_changes(
-    tablet_map: MapDependency, snapshot: TileSnapshotDependency
-) -> list[VersionedChange]:
-    """Where surface has gone or moved, or debris has appeared. The latest comes first."""
-    grid, changes = tablet_map.grid, []
-    for change in tablet_map.list_changes(snapshot):
-        tiles = [
-            tile
-            for tile in list_source_tiles(grid, tablet_map.floors[change.floor])
-            if all(
-                change.minimum[axis] - grid.tile_size_m[axis] < low < change.maximum[axis]
-                for axis, low in enumerate(grid.get_tile_origin(tile)[:2])
-            )
-        ]
-        versions = list(map(snapshot.get_version, tiles))
-        deck = tablet_map.select_change_level(snapshot, change)
-        changes.append(
-            VersionedChange(**vars(change), level_m=deck.level_m, tiles=tiles, versions=versions)
-        )
-    return changes

@@ -18,7 +18,7 @@ from PIL import Image
 from tilemesh.graphics.pictures import BACKGROUND_COLOR, Camera
 from tilemesh.runtime.disk import sync_path
 from tilemesh.viewer.archive import Snapshot, find_tablet_directory
-from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.exports.content import NO_HANDOVER, ExportContent, Handover
 from tilemesh.viewer.floor_warnings import list_record_warnings
 from tilemesh.viewer.tablet_map import TabletMap
 
@@ -47,6 +47,7 @@ def export_map(
     floor: int | None = None,
     spacing_m: float | None = None,
     tablet: int | None = None,
+    handover: Handover = NO_HANDOVER,
 ) -> list[Path]:
     """Write the map that the tablet held at mission time `at_s` (default: the end).
 
@@ -59,8 +60,10 @@ def export_map(
         raise ValueError(
             f"output {output_path.name!r} must have one of the extensions {', '.join(_WRITERS)}"
         )
-    check_spacing_applies(output_path.suffix.lower(), spacing_m)
-    content = ExportContent(*_read_map(Path(run_directory), at_s, tablet), floor, spacing_m)
+    check_options_apply(output_path.suffix.lower(), spacing_m, handover)
+    tablet_map, snapshot = _read_map(Path(run_directory), at_s, tablet)
+    with closing(tablet_map.archive):
+        content = ExportContent(tablet_map, snapshot, floor, spacing_m, handover=handover)
     if content.may_lack_markers:
         _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
     _log_record_warnings(output_path, content.snapshot)
@@ -90,6 +93,7 @@ def export_picture(
             f"output {output_path.name!r} must end in one of {', '.join(_PICTURE_EXTENSIONS)}"
         )
     tablet_map, snapshot = _read_map(run_directory, at_s, tablet)
+    tablet_map.archive.close()
     _log_record_warnings(output_path, snapshot)
     pixels = tablet_map.render_picture(snapshot, camera)
     if (pixels == BACKGROUND_COLOR).all():
@@ -105,7 +109,9 @@ def export_picture(
     _replace_files(output_path, write_picture)
 
 
-def check_spacing_applies(extension: str, spacing_m: float | None) -> None:
+def check_options_apply(extension: str, spacing_m: float | None, handover: Handover) -> None:
+    if handover != NO_HANDOVER and extension != ".pdf":
+        raise ValueError(f"a route and since_sortie apply to .pdf, not to {extension}")
     if spacing_m is not None and extension not in (".glb", *SURFACE_EXTENSIONS):
         raise ValueError(f"spacing_m applies to .ply, .glb and .las, not to {extension}")
 
@@ -156,8 +162,7 @@ def _read_map(
     if at_s is not None and not at_s >= 0:
         raise ValueError(f"at_s must be 0 or greater, got {at_s}")
     tablet_map = TabletMap(find_tablet_directory(run_directory, tablet))
-    with closing(tablet_map.archive) as archive:
-        return tablet_map, archive.read_snapshot(math.inf if at_s is None else at_s)
+    return tablet_map, tablet_map.archive.read_snapshot(math.inf if at_s is None else at_s)
 
 
 def _replace_files(output_path: Path, write_files: Callable[[Path], list[Path]]) -> list[Path]:

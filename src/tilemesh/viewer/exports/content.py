@@ -16,13 +16,15 @@ from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.model.surface.extraction import Surface
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.changes import Change
+from tilemesh.viewer.comparison import compare_with_sortie
 from tilemesh.viewer.exports.subdivision import count_divisions, divide_surface
 from tilemesh.viewer.floor_plan import FloorPlan, get_probe_interval, mark_level_pixels
 from tilemesh.viewer.floor_warnings import find_gap_start, list_record_warnings
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
-from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.tablet_map import RouteRequest, TabletMap
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 
 MIN_SPACING_M: Final = 0.01
@@ -44,6 +46,17 @@ class MergedSurface(NamedTuple):
     """The tile of each vertex."""
 
 
+class Handover(NamedTuple):
+    """What the operator has chosen to add to a PDF."""
+
+    route: RouteRequest | None = None
+    since_sortie: int | None = None
+    """Limits the changes to those since this sortie."""
+
+
+NO_HANDOVER: Final = Handover()
+
+
 class ExportContent:
     def __init__(
         self,
@@ -52,6 +65,7 @@ class ExportContent:
         floor: int | None,
         spacing_m: float | None = None,
         max_face_count: int | None = None,
+        handover: Handover = NO_HANDOVER,
     ) -> None:
         if spacing_m is not None and not MIN_SPACING_M <= spacing_m < math.inf:
             raise ValueError(
@@ -60,6 +74,13 @@ class ExportContent:
         self.spacing_m = spacing_m
         self.map = tablet_map
         self.snapshot = snapshot
+        self.handover = request, since_sortie = handover
+        self.route = tablet_map.answer_route(snapshot, request) if request else None
+        self.comparison = (
+            None
+            if since_sortie is None
+            else compare_with_sortie(tablet_map, snapshot, since_sortie)
+        )
         self.georeference = tablet_map.read_georeference()
         self.is_single_floor = floor is not None
         self.floors = tablet_map.floors if floor is None else [tablet_map.get_floor(floor)]
@@ -106,6 +127,10 @@ class ExportContent:
 
     def require_georeference(self) -> Georeference:
         return self.georeference or self.map.require_georeference()
+
+    @cached_property
+    def changes(self) -> list[Change]:
+        return self.comparison.changes if self.comparison else self.map.list_changes(self.snapshot)
 
     @cached_property
     def floors_and_decks(self) -> list[Floor]:

@@ -1,73 +1,35 @@
-"""The markers' notes, under the plan of their floor and as a complete list.
+"""The markers' notes, under the plan of their floor and as a complete list."""
 
-The list also attaches each note verbatim as a PDF annotation, so it remains text even where no
-installed font can print it.
-"""
+import itertools
+from collections.abc import Iterator
 
-import math
-from collections.abc import Iterable, Iterator
-from typing import Final, NamedTuple
-
-from matplotlib.backends.backend_pdf import PdfPages
-from matplotlib.font_manager import FontProperties
-
-from tilemesh.viewer.exports.printed_page import LINE_PT, MARGIN_PT, PORTRAIT_PT, TITLE_PT, Page
-from tilemesh.viewer.exports.printed_text import wrap_paragraph
+from tilemesh.viewer.exports.printed_lists import Line, PrintedList, wrap_entry
+from tilemesh.viewer.exports.printed_page import Page
 from tilemesh.viewer.markers import Marker
-
-_LINES_PER_PAGE: Final = int((PORTRAIT_PT[1] - 2 * MARGIN_PT - TITLE_PT) // LINE_PT)
-
-
-class _Line(NamedTuple):
-    marker: Marker
-    text: str
-    is_heading: bool = False
+from tilemesh.viewer.time_text import format_clock
 
 
-def format_clock(t: float) -> str:
-    return f"{int(t // 60)}:{int(t % 60):02d}"
-
-
-class NoteList:
+class NoteList(PrintedList):
     def __init__(self, markers: list[Marker]) -> None:
-        self._lines = [line for marker in markers for line in _list_lines(marker)]
-
-    def count_pages(self) -> int:
-        return math.ceil(len(self._lines) / _LINES_PER_PAGE)
+        self._entries = [(marker.id, list(_wrap_marker(marker))) for marker in markers]
+        super().__init__("Markers", itertools.chain(*(lines for _, lines in self._entries)))
 
     def write_floor_notes(self, page: Page, markers: list[Marker]) -> None:
         """Fill the rest of `page`, and say so if the notes do not all fit."""
         marker_ids = {marker.id for marker in markers}
-        lines = [line for line in self._lines if line.marker.id in marker_ids]
+        lines = [line for key, entry in self._entries if key in marker_ids for line in entry]
         if len(lines) > page.count_free_lines():
             text = "… continued in the list of markers on the last pages"
-            lines[page.count_free_lines() - 1 :] = [_Line(lines[-1].marker, text, is_heading=True)]
+            lines[page.count_free_lines() - 1 :] = [Line(text, is_heading=True)]
         for line in lines:
-            _write_line(page, line)
-
-    def write_pages(self, pdf: PdfPages, footers: Iterable[str]) -> None:
-        """`footers` has one element for each page."""
-        for index, footer in enumerate(footers):
-            page = Page(PORTRAIT_PT, "Markers", footer)
-            for line in self._lines[index * _LINES_PER_PAGE :][:_LINES_PER_PAGE]:
-                _write_line(page, line)
-                if line.is_heading and line.marker.text:
-                    box_pt = (20, page.cursor_pt, 20 + LINE_PT, page.cursor_pt + LINE_PT)
-                    pdf.attach_note(line.marker.text, box_pt)  # type: ignore[no-untyped-call]
-            pdf.savefig(page.figure)  # type: ignore[no-untyped-call]
+            line.write_to(page)
 
 
-def _write_line(page: Page, line: _Line) -> None:
-    page.write_line(line.text, weight="bold" if line.is_heading else "normal")
-
-
-def _list_lines(marker: Marker) -> Iterator[_Line]:
+def _wrap_marker(marker: Marker) -> Iterator[Line]:
     x, y, _ = marker.position
     heading = f"{marker.label}: floor {marker.floor}, x {x:.1f} m, y {y:.1f} m"
-    yield _Line(marker, f"{heading}, marked at {format_clock(marker.t)}", is_heading=True)
     signature = ", ".join(filter(None, (marker.author, marker.written_at)))
     if marker.conflicts:
         signature = f"One of {len(marker.conflicts) + 1} conflicting versions. {signature}"
-    for paragraph in *marker.text.expandtabs(4).splitlines(), *signature.splitlines():
-        for text in wrap_paragraph(paragraph, FontProperties()):
-            yield _Line(marker, text)
+    paragraphs = *marker.text.expandtabs(4).splitlines(), *signature.splitlines()
+    return wrap_entry(f"{heading}, marked at {format_clock(marker.t)}", paragraphs, marker.text)

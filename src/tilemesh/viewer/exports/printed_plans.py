@@ -1,4 +1,4 @@
-"""Field sheets: one A4 page for each floor and deck, followed by the list of all markers."""
+"""Field sheets: one A4 page for each floor and deck, followed by the lists of a handover."""
 
 import io
 import math
@@ -8,6 +8,7 @@ from typing import Any, Final
 
 import matplotlib
 import numpy as np
+from matplotlib.artist import Artist
 from matplotlib.axes import Axes
 from matplotlib.backends.backend_pdf import PdfPages
 from matplotlib.font_manager import FontProperties
@@ -19,7 +20,12 @@ from scipy import ndimage
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M
 from tilemesh.viewer.exports.content import ExportContent
-from tilemesh.viewer.exports.printed_notes import NoteList, format_clock
+from tilemesh.viewer.exports.printed_changes import (
+    create_change_list,
+    draw_changes,
+    list_change_handles,
+)
+from tilemesh.viewer.exports.printed_notes import NoteList
 from tilemesh.viewer.exports.printed_page import (
     LANDSCAPE_PT,
     LINE_PT,
@@ -28,6 +34,12 @@ from tilemesh.viewer.exports.printed_page import (
     TITLE_PT,
     Page,
 )
+from tilemesh.viewer.exports.printed_route import (
+    create_route_list,
+    draw_route,
+    list_route_handles,
+    list_route_symbols,
+)
 from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER, draw_spaces, list_space_handles
 from tilemesh.viewer.exports.printed_symbols import Symbol, draw_symbols, list_symbol_handles
 from tilemesh.viewer.exports.printed_text import use_fonts, wrap_paragraph
@@ -35,6 +47,7 @@ from tilemesh.viewer.floor_areas import measure_areas
 from tilemesh.viewer.floor_plan import FloorPlan, Space
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index, list_layer_tiles
+from tilemesh.viewer.time_text import format_clock
 from tilemesh.viewer.trust import Freshness
 from tilemesh.viewer.uncertainty import compute_floor_uncertainty, compute_region_uncertainties
 from tilemesh.viewer.verification import CLAIM
@@ -44,20 +57,12 @@ _SCALE_STEPS: Final = (1, 1.25, 1.5, 2, 2.5, 3, 4, 5, 6, 7.5, 10)
 _AXIS_PT: Final = 32
 """The space for the ticks and the label of an axis."""
 _ARROW_PT: Final = 22
-_LEGEND_PT: Final = 58
+_LEGEND_COLUMN_COUNT: Final = 4
+_LEGEND_ROW_PT: Final = 15
+_LEGEND_MARGIN_PT: Final = 12
 _MIN_NOTE_LINE_COUNT: Final = 3
 _MAX_REGIONS_PER_SIDE: Final = 8
 _STALE_STYLE: Final[dict[str, Any]] = {"fill": False, "color": "#7a1fa2", "linestyle": "--"}
-_CHANGE_STYLE: Final[dict[str, Any]] = {"fill": False, "lw": 2, "zorder": HOLE_ZORDER + 1}
-_CHANGE_LABEL_STYLE: Final[dict[str, Any]] = {
-    "textcoords": "offset points",
-    "annotation_clip": False,
-    "size": 7,
-    "ha": "center",
-    "va": "bottom",
-    "bbox": {"boxstyle": "square,pad=0.1", "color": "white", "alpha": 0.7},
-    "zorder": HOLE_ZORDER + 1,
-}
 _SIDES: Final = {"left": (-1, 0), "bottom": (0, -1), "right": (1, 0), "top": (0, 1)}
 _SETTINGS: Final[dict[Any, Any]] = {
     "pdf.fonttype": 42,
@@ -79,13 +84,16 @@ def write_pdf(content: ExportContent, path: Path) -> None:
         PdfPages(buffer, metadata={"Title": f"Floor plans: {site}"}) as pdf,
     ):
         notes = NoteList(content.markers)
-        page_count = len(content.floors_and_decks) + notes.count_pages()
+        lists = create_route_list(content), create_change_list(content), notes
+        page_count = len(content.floors_and_decks) + sum(item.page_count for item in lists)
         footers = (f"Page {index + 1} of {page_count}    {footer}" for index in range(page_count))
         warnings = {floor.index: _list_warning_lines(content, floor) for floor in content.floors}
         line_count = len(_describe_sheet(content, content.floors[0], 1))
         line_count += max(map(len, warnings.values()))
+        handles = _list_legend_handles(content)
+        text_pt = line_count * LINE_PT + _measure_legend(handles)
         scale, size_pt = min(
-            (_find_scale(content, size_pt, line_count), size_pt)
+            (_find_scale(content, size_pt, text_pt), size_pt)
             for size_pt in (PORTRAIT_PT, LANDSCAPE_PT)
         )
         for floor in content.floors_and_decks:
@@ -97,10 +105,11 @@ def write_pdf(content: ExportContent, path: Path) -> None:
             for line in warnings[floor.index]:
                 page.write_line(line, weight="bold")
             _draw_plan(page, content, floor, scale)
-            _draw_legend(page)
+            _draw_legend(page, handles)
             notes.write_floor_notes(page, content.list_markers(floor.index))
             pdf.savefig(page.figure)
-        notes.write_pages(pdf, footers)
+        for item in lists:
+            item.write_pages(pdf, footers)
     path.write_bytes(buffer.getvalue())
 
 
@@ -120,6 +129,8 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
             f"(0, 0) is at {site.latitude_deg:.6f}, {site.longitude_deg:.6f} (WGS84). "
             f"The top faces {site.heading_deg:.0f}° from true north."
         )
+    else:
+        lines.append("North is unknown: the map has no coordinates on the Earth.")
     if any(layout.site_rotation):
         lines += _list_site_formulas(content)
     elif any(layout.site_offset):
@@ -144,7 +155,8 @@ def _list_site_formulas(content: ExportContent) -> list[str]:
 
 def _list_warning_lines(content: ExportContent, floor: Floor) -> list[str]:
     font = FontProperties(weight="bold")
-    warnings = list_floor_warnings(content.map, content.snapshot, floor)
+    since_s = content.comparison.since_s if content.comparison else 0.0
+    warnings = list_floor_warnings(content.map, content.snapshot, floor, since_s)
     return [line for warning in warnings for line in wrap_paragraph(f"⚠ {warning}", font)]
 
 
@@ -153,10 +165,10 @@ def _get_size_m(content: ExportContent) -> tuple[float, float]:
     return width_m, depth_m
 
 
-def _find_scale(content: ExportContent, size_pt: tuple[float, float], line_count: int) -> float:
-    """Return the least round denominator at which the plan fits under `line_count` text lines."""
-    text_pt = TITLE_PT + (line_count + _MIN_NOTE_LINE_COUNT) * LINE_PT
-    reserved_pt = 2 * MARGIN_PT + _AXIS_PT + np.array([0, text_pt + _ARROW_PT + _LEGEND_PT])
+def _find_scale(content: ExportContent, size_pt: tuple[float, float], text_pt: float) -> float:
+    """Return the least round denominator at which the plan leaves a height of `text_pt`."""
+    text_pt += TITLE_PT + _MIN_NOTE_LINE_COUNT * LINE_PT
+    reserved_pt = 2 * MARGIN_PT + _AXIS_PT + np.array([0, text_pt + _ARROW_PT])
     scale = max(_POINTS_PER_METRE * np.divide(_get_size_m(content), size_pt - reserved_pt))
     decade = 10.0 ** np.floor(np.log10(scale))
     return float(next(step for step in _SCALE_STEPS if step * decade >= scale) * decade)
@@ -174,28 +186,16 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     for tile in _list_stale_tiles(content, floor):
         origin = grid.get_tile_origin(tile)[:2]
         axes.add_artist(Rectangle(origin, *grid.tile_size_m[:2], zorder=2, **_STALE_STYLE))
-    _draw_changes(axes, content, floor)
+    draw_changes(axes, content, floor)
+    route_points = draw_route(axes, content, floor)
     _draw_uncertainties(axes, content, plan)
     holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
-    draw_symbols(axes, _list_symbols(content, floor), holes)
+    symbols = _list_symbols(content, floor) + list_route_symbols(content, floor)
+    draw_symbols(axes, symbols, holes, route_points)
     _draw_entrance_arrow(axes, content)
     if content.georeference:
         _draw_north_arrow(axes, content.georeference.north)
     _draw_scale_bar(axes, _get_size_m(content)[0])
-
-
-def _draw_changes(axes: Axes, content: ExportContent, floor: Floor) -> None:
-    """Outline the floor's changes, and label those that are on another of its plans."""
-    for change in content.map.list_changes(content.snapshot):
-        if change.floor != floor.index:
-            continue
-        size_m = np.subtract(change.maximum, change.minimum)
-        axes.add_artist(Rectangle(change.minimum, *size_m, **_CHANGE_STYLE))
-        deck = content.map.select_change_level(content.snapshot, change).deck
-        if deck != floor.deck:
-            label = f"Changed, {'above' if deck > floor.deck else 'below'}"
-            position = change.minimum[0] + size_m[0] / 2, change.maximum[1]
-            axes.annotate(label, position, (0, 3), **_CHANGE_LABEL_STYLE)
 
 
 def _draw_uncertainties(axes: Axes, content: ExportContent, plan: FloorPlan) -> None:
@@ -295,17 +295,29 @@ def _draw_scale_bar(axes: Axes, width_m: float) -> None:
     axes.text(0, 0, f"{length_m:g} m ", ha="right", va="center", **style)
 
 
-def _draw_legend(page: Page) -> None:
-    stale_handle = Patch(label="Stale or missing", **_STALE_STYLE)
-    change_handle = Patch(label="Changed", **_CHANGE_STYLE)
+def _list_legend_handles(content: ExportContent) -> list[Artist]:
+    return [
+        *list_space_handles(),
+        Patch(label="Stale or missing", **_STALE_STYLE),
+        *list_change_handles(content.comparison),
+        *list_symbol_handles(),
+        *list_route_handles(content),
+    ]
+
+
+def _measure_legend(handles: list[Artist]) -> float:
+    return _LEGEND_MARGIN_PT + _LEGEND_ROW_PT * math.ceil(len(handles) / _LEGEND_COLUMN_COUNT)
+
+
+def _draw_legend(page: Page, handles: list[Artist]) -> None:
     page.figure.legend(
-        handles=[*list_space_handles(), stale_handle, change_handle, *list_symbol_handles()],
+        handles=handles,
         loc="upper center",
         bbox_to_anchor=page.convert_point(page.size_pt[0] / 2, page.cursor_pt),
-        ncols=5,
+        ncols=_LEGEND_COLUMN_COUNT,
         fontsize=8,
         handleheight=1.4,
         markerscale=0.65,
         frameon=False,
     )
-    page.cursor_pt -= _LEGEND_PT
+    page.cursor_pt -= _measure_legend(handles)

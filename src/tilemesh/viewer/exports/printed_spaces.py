@@ -4,23 +4,27 @@ from typing import Any, Final
 
 import numpy as np
 from matplotlib.axes import Axes
+from matplotlib.collections import LineCollection
 from matplotlib.patches import Patch, PathPatch
 from matplotlib.path import Path
 from matplotlib.transforms import Affine2D
 from numpy.typing import NDArray
 
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, FloorPlan, Space
+from tilemesh.viewer.stairs import STAIRS_LABEL, find_stairs
 
 HOLE_ZORDER: Final = 5
 """What is drawn above holes is an outline, or is positioned beside them."""
 _HATCHES: Final = {
     Space.UNKNOWN: "////",
-    Space.SLOPE: "-----",
+    Space.SLOPE: "ooo",
     Space.LOW: ".....",
     Space.HOLE: "xxxxx",
 }
 _PAPER_COLORS: Final = {Space.UNKNOWN: "#c4c8ce"}
 """In grey, the screen's unknown space is nearly as dark as a hole."""
+_STEP_COLOR: Final = UNVERIFIED_LEGEND[1]
+"""Of unverified stairs, whose symbol replaces the patterns."""
 _UNVERIFIED_STYLE: Final[dict[str, Any]] = {
     "facecolor": (UNVERIFIED_LEGEND[1], 0.45),
     "edgecolor": "black",
@@ -38,6 +42,12 @@ def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> Non
         axes.add_artist(PathPatch(path, transform=transform, zorder=zorder, **_get_style(space)))
     path = _trace_mask(plan.is_unverified)
     axes.add_artist(PathPatch(path, transform=transform, zorder=1, **_UNVERIFIED_STYLE))
+    for flight in find_stairs(plan, origin):
+        is_step = np.zeros(plan.spaces.shape, bool)
+        is_step[*flight.pixels.T] = plan.spaces[*flight.pixels.T] != Space.LOW
+        for mask, color in ((is_step, "white"), (is_step & plan.is_unverified, _STEP_COLOR)):
+            axes.add_artist(PathPatch(_trace_mask(mask), transform=transform, fc=color, lw=0))
+        axes.add_artist(LineCollection(flight.list_symbol_lines(), color="black", lw=0.9))
     is_hole = np.pad(plan.spaces == Space.HOLE, 1).T
     if is_hole.any():
         y, x = (np.arange(length) - 0.5 for length in is_hole.shape)
@@ -52,6 +62,7 @@ def draw_spaces(axes: Axes, plan: FloorPlan, origin: tuple[float, float]) -> Non
 def list_space_handles() -> list[Patch]:
     handles = [Patch(label=label, **_get_style(space)) for space, (label, _) in LEGEND.items()]
     handles.insert(1, Patch(label=UNVERIFIED_LEGEND[0], **_UNVERIFIED_STYLE))
+    handles.append(Patch(label=STAIRS_LABEL, facecolor="white", edgecolor="black", hatch="---"))
     for handle in handles:
         handle.set_linewidth(0.8)
     return handles

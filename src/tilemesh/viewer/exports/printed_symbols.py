@@ -1,6 +1,6 @@
 """The labelled symbols on a printed plan. The figure has one pixel per typographic point.
 
-Labels keep clear of holes, and a symbol is an outline unless the hole under it is larger.
+Labels keep clear of holes and of the route, and a symbol is an outline unless the hole under it is larger.
 """
 
 from collections.abc import Sequence
@@ -25,6 +25,7 @@ _STYLES: Final = {
     "Entrance": ("s", "#00632b", 17),
     "Unexplored opening": ("*", "#000000", 12),
     "Unseen space": ("X", "#000000", 9),
+    "Route": ("o", "#00632b", 6),
 }
 """Shape, colour and size in points."""
 _LABEL_HEIGHT_PT: Final = 12
@@ -39,11 +40,13 @@ class Symbol(NamedTuple):
     label: str = ""
 
 
-def draw_symbols(axes: Axes, symbols: Sequence[Symbol], holes: NDArray[np.float64]) -> None:
-    """`holes` has the position of each pixel of a hole."""
+def draw_symbols(
+    axes: Axes, symbols: Sequence[Symbol], holes: NDArray[np.float64], route: NDArray[np.float64]
+) -> None:
+    """`holes` has the position of each pixel of a hole, and `route` those of a route."""
     font = FontProperties(weight="bold", size=8)
     layout = _LabelLayout(axes)
-    layout.reserve_positions(holes, _CELL_PT)
+    layout.reserve_positions(np.concatenate([holes, route]), _CELL_PT)
     layout.reserve_positions(np.reshape([s.position for s in symbols], (-1, 2)), 3 * _CELL_PT)
     halo = [withStroke(linewidth=2.4, foreground="white")]
     hole_tree = KDTree(axes.transData.transform(holes))
@@ -73,7 +76,7 @@ def _is_amid_hole(hole_tree: KDTree, center_pt: NDArray[np.float64], size_pt: fl
 
 
 def list_symbol_handles() -> list[Line2D]:
-    return [Line2D([], [], label=kind, **_get_style(kind)) for kind in _STYLES]
+    return [Line2D([], [], label=kind, **_get_style(kind)) for kind in _STYLES if kind != "Route"]
 
 
 def _get_style(kind: str) -> dict[str, Any]:

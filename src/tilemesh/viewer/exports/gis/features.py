@@ -14,7 +14,8 @@ from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
-from tilemesh.viewer.routing import DEFAULT_PERSON, REASON_MESSAGES, Route
+from tilemesh.viewer.routing import REASON_MESSAGES, Route
+from tilemesh.viewer.tablet_map import RouteRequest
 
 _MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57d0"}
 _ENTRANCE_COLOR: Final = "#000000"
@@ -91,16 +92,12 @@ def convert_to_wgs84(georeference: Georeference, geometry: shapely.Geometry) -> 
 
 def _find_routes(content: ExportContent) -> list[tuple[Marker, Route]]:
     """Return a person's route from the entrance to each victim, also of the other floors."""
-    tablet_map = content.map
-    markers = [v for m in tablet_map.annotations.read_markers() for v in m.list_versions()]
-    hazards, routes = tablet_map.locate_hazards(markers), []
-    for marker in (marker for marker in markers if marker.kind == "victim"):
-        (x_m, y_m, z_m), floor = marker.position, tablet_map.get_floor(marker.floor)
-        route = tablet_map.find_route(
-            content.snapshot, DEFAULT_PERSON, floor, x_m, y_m, hazards=hazards, z_m=z_m
-        )
-        routes.append((marker, route))
-    return routes
+    markers = [v for m in content.map.annotations.read_markers() for v in m.list_versions()]
+    return [
+        (m, content.map.answer_route(content.snapshot, RouteRequest(m.floor, *m.position)))
+        for m in markers
+        if m.kind == "victim"
+    ]
 
 
 def _iterate_areas(content: ExportContent, plan: FloorPlan) -> Iterator[Feature]:

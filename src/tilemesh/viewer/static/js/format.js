@@ -1,5 +1,8 @@
 // Numbers as the operator reads them.
 
+/** Scouts take about this long to map one collapse. */
+const MIN_GROWTH_DELAY_S = 45;
+
 export function formatLength(metres) {
   return `${metres.toFixed(1)} m`;
 }
@@ -19,11 +22,23 @@ export function formatShare(share) {
   return `${Math.floor(100 * share)}%`;
 }
 
+/** Returns m:ss, or h:mm:ss from one hour on. */
 export function formatClock(seconds) {
-  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
+  const parts = [seconds / 3600, (seconds / 60) % 60, seconds % 60].map(Math.floor);
+  const [first, ...others] = parts.slice(parts[0] ? 0 : 1);
+  return [first, ...others.map((part) => String(part).padStart(2, "0"))].join(":");
+}
+
+/** Returns when the changes began, and when they last grew if that was much later. */
+export function formatChangeTime(...changes) {
+  const firstS = Math.min(...changes.map((change) => change.first_t));
+  const lastS = Math.max(...changes.map((change) => change.t));
+  const hasGrown = lastS - firstS > MIN_GROWTH_DELAY_S;
+  return formatClock(firstS) + (hasGrown ? ` to ${formatClock(lastS)}` : "");
 }
 
 export function formatDuration(seconds) {
+  if (seconds >= 7200) return `${Math.floor(seconds / 3600)} h`;
   return seconds < 120 ? `${Math.floor(seconds)} s` : `${Math.floor(seconds / 60)} min`;
 }
 

@@ -14,10 +14,11 @@ const KEYS = [
   "routeTarget",
   "changes",
   "dismissedChanges",
+  "sinceSortie",
 ];
 
 export function restoreSession() {
-  const storageKey = `tilemesh.session.1.${state.layout.mission_id}`;
+  const storageKey = `tilemesh.session.2.${state.layout.mission_id}`;
   updateState(JSON.parse(sessionStorage.getItem(storageKey)) ?? {});
   watchState(KEYS, () => {
     const entries = KEYS.map((key) => [key, state[key]]);

@@ -10,6 +10,9 @@ export const state = {
   /** The last response of `api/changes`, and those that the operator has dismissed. */
   changes: [],
   dismissedChanges: [],
+  /** The number of the sortie to compare with, and the last response of `api/comparison`. */
+  sinceSortie: null,
+  comparison: null,
   /** The last decoded plan of `floor`, or null until one has loaded. */
   plan: null,
   isConnected: true,

@@ -1,7 +1,7 @@
 // A banner for vanished or moved surface and new debris, which stays until the operator dismisses it.
 
 import { getElement } from "../dom.js";
-import { formatArea, formatClock, formatFloors } from "../format.js";
+import { formatArea, formatChangeTime, formatFloors } from "../format.js";
 import { LEVEL_TOLERANCE_M } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
@@ -43,11 +43,21 @@ function hasDrift({ tiles }) {
   return tiles.some((tile) => uncertaintiesM[tile] > UNCERTAINTY_BANDS[0].maximumM);
 }
 
+/** Selects the plan of `change`, and rings it. */
+export function showChange({ floor, minimum, maximum, level_m: levelM }) {
+  const center = minimum.map((value, axis) => (value + maximum[axis]) / 2);
+  const isOnDeck = levelM > state.layout.floors[floor].level_m + LEVEL_TOLERANCE_M;
+  const point = { floor, position: [...center, levelM] };
+  showPoint(point, isOnDeck ? levelM : null);
+  if (state.tool !== "marker") updateState({ selection: point });
+}
+
 function* describeChanges(changes, title, predicate) {
   if (!changes.length) return;
   const floors = [...new Set(changes.map(({ floor }) => floor))].sort((a, b) => a - b);
   const area = formatArea(changes.reduce((sum, change) => sum + change.area_m2, 0));
-  yield `${title} on ${formatFloors(floors)}: ${area} ${predicate} (${formatClock(changes[0].t)}).`;
+  const time = formatChangeTime(...changes);
+  yield `${title} on ${formatFloors(floors)}: ${area} ${predicate} (${time}).`;
 }
 
 export function listNewChanges() {
@@ -55,11 +65,14 @@ export function listNewChanges() {
 }
 
 export function startChanges() {
+  // Each tap shows the latest change that no tap has shown yet.
+  let shownChanges = [];
   getElement("change-show").onclick = () => {
-    const [{ floor, minimum, maximum, level_m: levelM }] = listNewChanges();
-    const center = minimum.map((value, axis) => (value + maximum[axis]) / 2);
-    const isOnDeck = levelM > state.layout.floors[floor].level_m + LEVEL_TOLERANCE_M;
-    showPoint({ floor, position: [...center, levelM] }, isOnDeck ? levelM : null);
+    const isShown = (change) =>
+      shownChanges.some((shown) => computeOverlap(shown, change) > MIN_LATER_OVERLAP);
+    if (listNewChanges().every(isShown)) shownChanges = [];
+    shownChanges.push(listNewChanges().find((change) => !isShown(change)));
+    showChange(shownChanges.at(-1));
   };
   getElement("change-dismiss").onclick = () =>
     updateState({ dismissedChanges: [...state.dismissedChanges, ...listNewChanges()] });

@@ -11,7 +11,7 @@ import {
   createHatch,
   getSpace,
 } from "../views/palette.js";
-import { drawDrone, drawOpening, drawRelay, drawUnseenSpace } from "../views/symbols.js";
+import { drawDrone, drawOpening, drawRelay, drawStairs, drawUnseenSpace } from "../views/symbols.js";
 
 const SWATCH_PX = 22;
 
@@ -58,10 +58,13 @@ export function startLegend() {
   const center = [SWATCH_PX / 2, SWATCH_PX / 2];
   const opening = createEntry("Unexplored opening", (context) => drawOpening(context, center));
   const space = createEntry("Unseen space", (context) => drawUnseenSpace(context, center));
+  const treads = [3, 8, 13, 18].map((y) => [3, 19].map((x) => [x, y]));
+  const stairs = createEntry(state.layout.stairs_label, (context) => drawStairs(context, treads));
   const claim = createElement("li", { className: "claim" }, state.layout.verification_claim);
   watchState(["view"], () => {
     getElement("legend").replaceChildren(
       ...listAreas().map(createAreaEntry),
+      ...(state.view === "access" ? [stairs] : []),
       ...(state.view === "scene" ? [] : [opening, space]),
       createEntry("Drone", (context) => drawDrone(context, center, true)),
       createEntry("Relay", (context) => drawRelay(context, center, true)),

@@ -4,11 +4,13 @@ import { fetchJson, runAction, sendRequest } from "../api.js";
 import { createChoiceField, createElement, createStack } from "../dom.js";
 import { state } from "../store.js";
 import { ROLLBACK_MESSAGE, listRolledBackTiles, readMinimumVersions } from "../versions.js";
+import { getSinceSortie } from "./changes.js";
+import { createRouteQuery } from "./route.js";
 
 const TIMEOUT_MS = 600_000;
 const OBJECT_URL_LIFETIME_MS = 60_000;
 const FORMATS = [
-  ["pdf", "Printable plans", "PDF with scale, markers and legend"],
+  ["pdf", "Printable plans", "PDF with your route, changes, markers and findings"],
   ["ply", "3D mesh", "PLY, coloured"],
   ["glb", "3D model", "GLB, textured, with markers"],
   ["las", "Point cloud", "LAS with tile versions"],
@@ -32,10 +34,18 @@ async function checkVersions(floor) {
   }
 }
 
+/** The PDF has the Route tool's route, and the comparison of the Changes tool. */
+function getHandoverQuery() {
+  const query = { since_sortie: getSinceSortie() };
+  if (!state.routeTarget) return query;
+  const { floor, x, y, z, ...options } = createRouteQuery(state.routeTarget);
+  return { ...query, ...options, route_floor: floor, route_x: x, route_y: y, route_z: z };
+}
+
 async function downloadExport(extension, floor) {
   if (state.layout.is_live) await checkVersions(floor);
   const response = await sendRequest(`exports/map.${extension}`, {
-    query: { floor, at_s: state.atS },
+    query: { floor, at_s: state.atS, ...(extension === "pdf" ? getHandoverQuery() : {}) },
     timeoutMs: TIMEOUT_MS,
   });
   const download = response.headers.get("Content-Disposition").match(/filename="(.+)"/)[1];

@@ -59,14 +59,16 @@ function formatHazardNumbers(ids) {
   return ids.map((id) => formatNumber(findMarker(id) ?? {})).join(", ");
 }
 
-async function fetchRoute(target) {
+export function createRouteQuery(target) {
   const { floor, position, body, hasHeight } = target;
   const [x, y, z] = position;
+  return { floor, x, y, z: hasHeight ? z : null, start: getStart(target), ...body };
+}
+
+async function fetchRoute(target) {
   const minimumVersions = readMinimumVersions();
   try {
-    const route = await fetchJson("route", {
-      query: { floor, x, y, z: hasHeight ? z : null, start: getStart(target), ...body },
-    });
+    const route = await fetchJson("route", { query: createRouteQuery(target) });
     if (listRolledBackTiles(route.tiles, route.versions, minimumVersions).length) {
       return { error: "The tablet restarted and is fetching tiles along the route again." };
     }

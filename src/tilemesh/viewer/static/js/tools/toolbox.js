@@ -2,6 +2,7 @@
 
 import { fillChoice, getElement } from "../dom.js";
 import { state, updateState, watchState } from "../store.js";
+import { createChangesTool } from "./changes.js";
 import { createExportTool } from "./export.js";
 import { createInspectTool } from "./inspect.js";
 import { MarkerTool } from "./marker.js";
@@ -23,6 +24,7 @@ export function startToolbox() {
     measure: createMeasureTool(),
     picture: new PictureTool(),
     priority: createPriorityTool(),
+    changes: createChangesTool(),
     export: createExportTool(),
     roster: createRosterTool(),
   };

@@ -3,7 +3,8 @@
 // A view provides `projectPoint(position)`, which returns CSS pixels or null, and
 // `isFloorShown(floor)`.
 
-import { formatClearance, formatClock, formatLength } from "../format.js";
+import { formatChangeTime, formatClearance, formatLength } from "../format.js";
+import { getTileOrigin } from "../grid.js";
 import { formatLabel, listAllVersions } from "../markers.js";
 import { findDeckSide, findMarkerSide, findPointFloor, isOnPlan } from "../plan_data.js";
 import { drawNorthArrow } from "../site.js";
@@ -20,7 +21,13 @@ import {
   drawRing,
 } from "./symbols.js";
 
-const COLORS = { route: "#008a3c", tightest: "#b85300", failure: "#b3121f", tool: "#0b57d0" };
+const COLORS = {
+  route: "#008a3c",
+  tightest: "#b85300",
+  failure: "#b3121f",
+  tool: "#0b57d0",
+  uncompared: "#7a1fa2",
+};
 
 export class Overlay {
   #context;
@@ -40,8 +47,10 @@ export class Overlay {
       if (!region.floors.includes(state.floor)) continue;
       this.#drawRegion({ ...region, floor: state.floor }, COLORS.failure, `Stalled ${region.shard}`);
     }
-    for (const change of state.changes) {
-      this.#drawRegion(change, TEXT_COLOR, `Changed ${formatClock(change.t)}`);
+    const comparison = state.tool === "changes" ? state.comparison : null;
+    if (comparison) this.#drawUncomparedTiles(comparison.floors[state.floor]);
+    for (const change of comparison?.changes ?? state.changes) {
+      this.#drawRegion(change, TEXT_COLOR, `Changed ${formatChangeTime(change)}`);
     }
     const region = status.priority_region;
     if (region && !region.verifies_floor) this.#drawRegion(region, COLORS.tool, "Priority");
@@ -105,6 +114,15 @@ export class Overlay {
     const anchor = { floor, position: [(x0 + x1) / 2, y1, z] };
     if (levelM === undefined) this.#drawSymbol(null, anchor, color, label);
     else this.#drawPoint(null, anchor, color, label);
+  }
+
+  /** Crosses out each tile. */
+  #drawUncomparedTiles({ floor, uncompared_tiles: tiles }) {
+    const [[width, depth], z] = [state.layout.tile_size_m, state.layout.floors[floor].level_m];
+    for (const [x, y] of tiles.map(getTileOrigin)) {
+      const getCorner = (index) => [x + (index & 1) * width, y + (index >> 1) * depth, z];
+      this.#drawPath([0, 3, 2, 1, 0, 2, 3, 1].map(getCorner), COLORS.uncompared, 2);
+    }
   }
 
   /** The selected floor's segments are solid; other visible or adjacent ones are dotted. */

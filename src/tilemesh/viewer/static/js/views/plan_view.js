@@ -29,6 +29,7 @@ import {
   TEXT_COLOR,
   drawLine,
   drawOpening,
+  drawStairs,
   drawText,
   drawUnseenSpace,
 } from "./symbols.js";
@@ -199,6 +200,10 @@ export class PlanView {
         context.drawImage(image, 0, 0, width, height);
       }
       context.restore();
+    }
+    if (state.plan && state.view === "access") {
+      const projectLine = (line) => line.map((point) => this.projectPoint(point));
+      drawStairs(context, state.plan.stair_lines.map(projectLine));
     }
     if (state.status) this.#drawTiles(context);
     this.#drawOpenings(context);

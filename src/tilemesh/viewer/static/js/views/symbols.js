@@ -46,6 +46,15 @@ export function drawRelay(context, [x, y], isRecent) {
   paintPath(context, isRecent ? "#7fe04a" : "#d5d9de", TEXT_COLOR, 1.5);
 }
 
+export function drawStairs(context, lines) {
+  context.beginPath();
+  for (const [first, ...others] of lines) {
+    context.moveTo(...first);
+    for (const point of others) context.lineTo(...point);
+  }
+  paintPath(context, "#0000", TEXT_COLOR, 1.5);
+}
+
 export const OPENING_COLOR = "#ff6a00";
 
 export function drawOpening(context, [x, y]) {

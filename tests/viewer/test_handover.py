@@ -1,0 +1,163 @@
+"""Changes since a sortie, and the route and stairs of the printed plans."""
+
+import subprocess
+
+import numpy as np
+import pytest
+from playwright.sync_api import expect
+
+from testbed.browser import PHONE_PORTRAIT, TILEMESH, serve_finished_run
+from testbed.viewer.box_maps import BoxMap
+from testbed.viewer.clients import create_client
+from testbed.viewer.sortie_records import HOLES, STAIRS, STARTS_S, create_sortie_record
+from tilemesh.viewer.stairs import find_stairs
+from tilemesh.viewer.time_text import format_clock, format_duration
+
+TARGET = {"floor": 1, "x": 12.5, "y": 5.5}
+ROUTE_QUERY = {f"route_{name}": value for name, value in TARGET.items()}
+
+
+@pytest.fixture(scope="module")
+def run(tmp_path_factory):
+    return create_sortie_record(tmp_path_factory)
+
+
+def read_pages(pdf):
+    output = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)
+    return [" ".join(page.split()) for page in output.stdout.decode().split("\f")[:-1]]
+
+
+def list_found_holes(changes):
+    """Return the sorties of the holes that `changes` are at, and require that all are at one."""
+    numbers = []
+    for change in changes:
+        box = *change["minimum"], *change["maximum"]
+        (number,) = (n for n, hole in HOLES.items() if np.allclose(box, hole, atol=0.8))
+        assert (change["floor"], change["first_t"]) == (1, STARTS_S[number] + 60)
+        numbers.append(number)
+    return numbers
+
+
+@pytest.mark.parametrize(
+    ("since_sortie", "at_s", "expected"), [(0, None, [2, 1]), (1, None, [2]), (0, 8000, [1])]
+)
+def test_comparison_lists_only_later_changes(run, since_sortie, at_s, expected):
+    query = {"since_sortie": since_sortie} | ({"at_s": at_s} if at_s else {})
+    answer = create_client(run).get("/api/comparison", params=query).json()
+    assert list_found_holes(answer["changes"]) == expected
+
+
+def test_tiles_that_no_later_sortie_saw_are_not_compared(run):
+    client = create_client(run)
+    first, second = (
+        client.get(f"/api/comparison?since_sortie={number}").json()["floors"][1]
+        for number in (0, 1)
+    )
+    layout = client.get("/api/layout").json()
+    columns = np.mod(second["uncompared_tiles"], layout["tile_shape"][0])
+    assert first["uncompared_tiles"] == []
+    assert 0 < len(columns) < second["tile_count"]
+    assert (layout["origin"][0] + columns * layout["tile_size_m"][0] < HOLES[2][0] - 2).all()
+
+
+@pytest.mark.parametrize("query", ["since_sortie=2", "since_sortie=-1", "since_sortie=1&at_s=8000"])
+def test_sortie_without_a_later_one_is_refused(run, query):
+    response = create_client(run).get(f"/api/comparison?{query}")
+    assert response.status_code == 400
+    assert "since_sortie must be an earlier sortie" in response.json()["detail"]
+
+
+def test_pdf_has_the_route_and_the_changes_since_a_sortie(run, tmp_path):
+    path, arguments = tmp_path / "map.pdf", ["--route", *map(str, TARGET.values())]
+    command = [*TILEMESH, "export", run, "--output", path, "--since-sortie", "1", *arguments]
+    subprocess.run(command, check=True, capture_output=True)
+    lower, upper, route_page, change_page = read_pages(path.read_bytes())
+    route = create_client(run).get("/api/route", params=TARGET).json()
+    assert "Start of the route" in lower
+    assert "To floor 1" in lower
+    assert "From floor 0" in upper
+    assert "End of the route" in upper
+    assert "North is unknown" in upper
+    assert f"{route['length_m']:.0f} m, on partly unverified floor, via floors 0, 1." in route_page
+    assert route_page.count(" m, from floor") == sum(
+        len(route[f"{kind}_stretches"]) for kind in ("unverified", "drop", "hazard")
+    )
+    assert change_page.startswith("Changes since sortie 1")
+    for page in (upper, change_page):
+        assert "Changed at 4:01:00" in page
+        assert "Changed at 2:01:00" not in page
+
+
+def test_pdf_says_why_there_is_no_route(run):
+    query = ROUTE_QUERY | {"route_x": 10, "route_y": 2.2}
+    pages = read_pages(create_client(run).get("/api/exports/map.pdf", params=query).content)
+    assert "No route. The target is over a hole" in pages[-1]
+    assert not any("of the route" in page for page in pages)
+
+
+@pytest.mark.parametrize(
+    ("path", "message"),
+    [("pdf?route_x=1&route_y=1", "needs all of route_floor"), ("ply?since_sortie=0", "to .pdf")],
+)
+def test_bad_handover_options_are_refused(run, path, message):
+    response = create_client(run).get(f"/api/exports/map.{path}")
+    assert response.status_code == 400
+    assert message in response.json()["detail"]
+
+
+def test_page_compares_sorties_and_prints_its_choices(run, open_page):
+    with serve_finished_run(run) as url:
+        tablet = open_page(url, PHONE_PORTRAIT)
+        page, centers = tablet.page, []
+        expect(page.locator("#change-banner")).to_contain_text("(2:01:00 to 4:01:00)")
+        for _ in range(3):
+            tablet.press_button("Show")
+            centers.append(tablet.read_state("state.selection.position[0]"))
+        assert centers == pytest.approx([10, 3, 10], abs=0.6)
+        tablet.press_button("Changes")
+        rows = page.locator("#tool-panel .row")
+        expect(rows).to_have_count(2)
+        page.get_by_label("Compare with").select_option(label="Since sortie 1 (2:00:00)")
+        expect(page.locator("#tool-panel")).to_contain_text("Not compared")
+        expect(rows).to_have_count(1)
+        expect(rows).to_contain_text("found 4:01:00")
+        tablet.press_button("Route")
+        tablet.select_floor(1)
+        tablet.tap_position((TARGET["x"], TARGET["y"], 3))
+        tablet.wait_for_state("state.route?.points?.length")
+        tablet.press_button("Export")
+        with page.expect_download() as download:
+            page.get_by_role("button", name="Printable plans").tap()
+        titles = [text[:22] for text in read_pages(download.value.path().read_bytes())[2:]]
+        assert titles == ["Route From the entranc", "Changes since sortie 1"]
+        page.goto("about:blank")
+
+
+def test_mapped_stairs_have_a_symbol(run):
+    plans = (create_client(run).get(f"/api/floors/{floor}/plan").json() for floor in (0, 1))
+    points = np.concatenate([line for plan in plans for line in plan["stair_lines"]])
+    assert ((points > np.subtract(STAIRS[:2], 0.5)) & (points < np.add(STAIRS[2:], 0.5))).all()
+    assert np.ptp(points[:, 0]) > 1
+
+
+@pytest.mark.parametrize(
+    ("width_m", "rise_m", "has_wall", "expected_count"),
+    [(1.25, 0.17, True, 1), (3, 0.17, True, 0), (1.25, 0.05, True, 0), (1.25, 0.17, False, 0)],
+    ids=["stairs", "slab", "ramp", "rubble"],
+)
+def test_only_a_narrow_steep_slope_beside_a_wall_is_stairs(
+    width_m, rise_m, has_wall, expected_count
+):
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    for step in range(12):
+        x = 4 + step / 4
+        building.add_box((x, 4, 0), (x + 0.25, 4 + width_m, 0.15 + rise_m * (step + 1)))
+    if has_wall:
+        building.add_box((3, 3.5, 0), (8, 4, 6))
+    flights = find_stairs(building.compute_plan(0), (0, 0))
+    assert [flight.top[0] > flight.bottom[0] + 1 for flight in flights] == [True] * expected_count
+
+
+def test_times_of_an_incident_have_hours():
+    assert list(map(format_clock, (59.9, 3599, 259205))) == ["0:59", "59:59", "72:00:05"]
+    assert list(map(format_duration, (119, 7199, 259205))) == ["119 s", "119 min", "72 h"]
