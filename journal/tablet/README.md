@@ -17,6 +17,7 @@ Plans, routes, markers, the page and exports.
 | [observation-times](decisions/observation-times.md) | Observation times instead of "current" |
 | [operator-registers](decisions/operator-registers.md) | All operator state is one store of multi-value registers |
 | [volume-accounting](decisions/volume-accounting.md) | Progress accounts for the whole search box |
+| [handover](decisions/handover.md) | Filter one history of changes by sortie, and mark stairs only beside a wall |
 | [map-coordinates](decisions/map-coordinates.md) | Keep nodes in local metres, and convert on the tablet |
 
 ## Bugs

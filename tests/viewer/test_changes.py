@@ -18,7 +18,7 @@ def test_hole_is_a_change_from_when_both_faces_are_gone_until_it_closes(monkeypa
     assert changes == {
         5: [],
         15: [],
-        25: [Change(1, (1, 1), (3, 3), 4, 10, "gone", 3.25, 10)],
+        25: [Change(1, (0.5, 0.5), (3.5, 3.5), 4, 10, "gone", 3.25, 10)],
         35: [],
     }
 
@@ -32,7 +32,7 @@ def test_small_or_short_lived_surface_is_no_change(monkeypatch, t, side, change_
 def test_hole_of_one_square_metre_in_stable_surface_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 0, 2), (30, 1, 2))
     assert log.list_changes(Snapshot(30, {}, None)) == [
-        Change(1, (1, 1), (2, 2), 1, 30, "gone", 3.25, 30)
+        Change(1, (0.5, 0.5), (2.5, 2.5), 1, 30, "gone", 3.25, 30)
     ]
 
 
@@ -95,10 +95,18 @@ def test_fallen_support_does_not_join_a_deck_to_the_hole_under_it(monkeypatch, s
     assert [(c.t, c.area_m2) for c in changes] == [(90, 4), (30, 9)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a refined surface")
-def test_slab_that_sinks_by_one_layer_is_a_change(monkeypatch):
-    log = create_log(monkeypatch, (30, 1, 5))
-    assert log.list_changes(Snapshot(30, {}, None))
+def test_slab_that_loses_one_face_is_a_change_which_its_other_face_does_not_repeat(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 5), (90, 0, 5))
+    for t in (30, 90):
+        assert [(c.t, c.area_m2) for c in log.list_changes(Snapshot(t, {}, None))] == [(30, 6.25)]
+    assert log.list_changes(Snapshot(90, {}, None), since_s=60) == []
+
+
+def test_surface_that_moves_to_the_next_layer_has_not_gone(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0))
+    first, second = (view.data for view in log._archive.list_views(0) if view.tile == 1)
+    first[:, :, 4] = second[:, :, 5] = CELL_OCCUPIED
+    assert log.list_changes(Snapshot(30, {}, None)) == []
 
 
 def test_new_debris_is_a_change(monkeypatch):

@@ -272,6 +272,7 @@ def test_every_space_has_its_own_appearance_in_grey(tmp_path):
     is_unverified = np.arange(len(spaces))[:, None] >= len(Space)
     figure = Figure(figsize=(len(spaces), 1))
     plan = SimpleNamespace(spaces=spaces, is_unverified=is_unverified, pixel_m=1)
+    plan.elevation_m = np.zeros(spaces.shape)
     draw_spaces(figure.add_axes((0, 0, 1, 1)), plan, (0, 0))
     figure.savefig(tmp_path / "spaces.pdf")
     image = np.asarray(render_first_page(tmp_path / "spaces.pdf").convert("L"), float)

@@ -16,7 +16,7 @@ from PIL import Image
 from playwright.sync_api import expect
 from typer.testing import CliRunner
 
-from testbed.browser import wait_until
+from testbed.browser import PHONE_LANDSCAPE, PHONE_PORTRAIT, wait_until
 from tilemesh import api
 from tilemesh.cli.main import app
 from tilemesh.graphics.pictures import BACKGROUND_COLOR, ColoredMesh, aim_camera, join_surfaces
@@ -210,6 +210,15 @@ def test_picture_tool_turns_enlarges_and_saves(tablet):
     assert np.asarray(Image.open(download.value.path())).std() > 40
     picture.tap()
     assert picture.bounding_box()["width"] == tablet.page.viewport_size["width"]
+
+
+@pytest.mark.parametrize("viewport", [PHONE_PORTRAIT, PHONE_LANDSCAPE])
+def test_phone_shows_the_whole_picture(live_url, open_page, viewport):
+    tablet = open_page(live_url, viewport)
+    tablet.press_button("Picture")
+    tablet.tap_position((10, 1, 0))
+    tablet.tap_position((10, 8, 0))
+    expect(tablet.page.locator("#picture")).to_be_in_viewport(ratio=0.99)
 
 
 def test_picture_tool_refuses_versions_older_than_the_page_has_seen(live_url, open_page):

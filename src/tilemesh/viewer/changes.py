@@ -8,7 +8,8 @@ from typing import Final
 
 from tilemesh.model.field.views import TileView
 from tilemesh.model.scene_model import SceneModel
-from tilemesh.nodes.tablet.changes import CellHistory, Change, find_changes
+from tilemesh.nodes.tablet.cell_history import CellHistory
+from tilemesh.nodes.tablet.changes import Change, find_changes
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus
 from tilemesh.protocol.geometry import CELL_OCCUPIED
 from tilemesh.viewer.archive import MapArchive, Snapshot
@@ -75,7 +76,5 @@ class ChangeLog:
         states = {tile: history.find_state(at_s) for tile, history in self._histories.items()}
         for tile in status.changed_cells.keys() & states.keys():
             states[tile] = states[tile].restore_changes(status.changed_cells[tile])
-        if since_s:
-            states = {tile: state.drop_earlier_changes(since_s) for tile, state in states.items()}
-        changes = find_changes(self._archive.layout, states, status.tile_uncertainties)
+        changes = find_changes(self._archive.layout, states, status.tile_uncertainties, since_s)
         return sorted((change for change, _ in changes), key=lambda change: -change.t)

@@ -13,7 +13,8 @@ from typing import Final
 import msgspec
 
 from tilemesh.model.field.views import TileView
-from tilemesh.nodes.tablet.changes import CellHistory, find_changes
+from tilemesh.nodes.tablet.cell_history import CellHistory
+from tilemesh.nodes.tablet.changes import find_changes
 from tilemesh.nodes.tablet.store import ChangedCell, MapLayout
 from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 

@@ -5,26 +5,24 @@ counts as a change (journal/tablet/decisions/viewer-changes.md).
 """
 
 import math
-from collections.abc import Iterator, Mapping, Sequence
-from dataclasses import dataclass
-from typing import Final, Literal, NamedTuple
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, replace
+from typing import Final, Literal
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.model.field.views import TileView
-from tilemesh.nodes.tablet.moved_cells import mark_moved_cells
+from tilemesh.nodes.tablet.cell_history import MIN_STABLE_S, CellHistory
 from tilemesh.nodes.tablet.store import CellChange, ChangedCell, MapLayout
-from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.pose_error import UNCERTAINTY_UNIT_M
 
 _MIN_COLUMN_COUNT: Final = 8
-_MIN_LIFETIME_S: Final = 5.0
-_MIN_SMALL_LIFETIME_S: Final = 20.0
-"""An area under `_MIN_COLUMN_COUNT` counts only if `_CORE` cells of it were mapped this long.
-So does one that drift may have displaced, and debris only in space that was free this long."""
 _CORE: Final = np.ones((2, 2), bool)
+"""An area under `_MIN_COLUMN_COUNT`, or one that drift may have displaced, counts only with this
+many stable cells."""
+_NEIGHBOR_OFFSETS: Final = np.array(list(np.ndindex(3, 3, 3))) - 1
 _SLAB_CELLS: Final = 1.0
 """A cell whose centre is this far below a floor's level was part of its slab."""
 _MIN_LEVEL_GAP_CELLS: Final = 2
@@ -59,86 +57,16 @@ class Change:
     """The mission time at which its first square metre changed on the tablet."""
 
 
-class CellHistory(NamedTuple):
-    """The cells of one tile, or of the whole grid, at one time."""
-
-    cells: NDArray[np.uint8]
-    occupied_s: _Times
-    """When each cell became occupied, unless it was freed again within `_MIN_LIFETIME_S`.
-    This and `first_free_s` restart once a cell has been free for `_MIN_SMALL_LIFETIME_S`."""
-    first_free_s: _Times
-    freed_s: _Times
-    """Since when each cell that was once occupied is free, or NaN."""
-    moved_s: _Times
-    """When the floor or ceiling in each cell last moved, or NaN."""
-
-    @classmethod
-    def create_blank(cls, shape: Sequence[int] = TILE_CELLS) -> "CellHistory":
-        times_s = (np.full(shape, t, np.float32) for t in (np.inf, np.inf, np.nan, np.nan))
-        return cls(np.zeros(shape, np.uint8), *times_s)
-
-    def add_view(self, t: float, view: TileView, previous: TileView | None) -> "CellHistory":
-        """Return the history after `view` has arrived at `t`, and replaced `previous`."""
-        cells, is_stable = view.cells, self.occupied_s <= t - _MIN_SMALL_LIFETIME_S
-        is_moved = previous is not None and is_stable.any() and mark_moved_cells(view, previous)
-        is_free, time_s = cells == CELL_FREE, np.float32(t)
-        is_freed = is_free & (self.occupied_s <= t - _MIN_LIFETIME_S)
-        is_refilled = (cells == CELL_OCCUPIED) & (self.freed_s <= t - _MIN_SMALL_LIFETIME_S)
-        is_reset = is_refilled | (is_free & ~is_freed)
-        occupied_s = np.where(is_reset, np.float32(np.inf), self.occupied_s)
-        first_free_s = np.where(is_refilled, self.freed_s, self.first_free_s)
-        arrays = (
-            np.where(cells == CELL_OCCUPIED, np.minimum(occupied_s, time_s), occupied_s),
-            np.where(is_free, np.minimum(first_free_s, time_s), first_free_s),
-            np.where(is_freed, np.fmin(self.freed_s, time_s), np.float32(np.nan)),
-            np.where(is_moved & is_stable, time_s, self.moved_s),
-        )
-        # The viewer keeps every state of a tile, so unchanged arrays are shared.
-        pairs = zip(self[1:], arrays, strict=True)
-        times_s = (old if old.tobytes() == new.tobytes() else new for old, new in pairs)
-        return CellHistory(cells.copy(), *times_s)
-
-    def restore_changes(self, changed_cells: Sequence[ChangedCell]) -> "CellHistory":
-        """Return the history with those of `changed_cells` that it lacks, and that still hold."""
-        cells = self.cells.ravel()
-        occupied_s, first_free_s, freed_s, moved_s = arrays = [a.flatten() for a in self[1:]]
-        for index, change, t in changed_cells:
-            if change is CellChange.MOVED:
-                moved_s[index] = np.fmax(moved_s[index], t)
-            elif change is CellChange.FILLED:
-                if cells[index] == CELL_OCCUPIED and first_free_s[index] > t:
-                    first_free_s[index], occupied_s[index] = -np.inf, t
-            elif cells[index] == CELL_FREE and np.isnan(freed_s[index]):
-                is_stable = change is CellChange.FREED_STABLE
-                freed_s[index] = t
-                occupied_s[index] = -np.inf if is_stable else t - _MIN_LIFETIME_S
-        times_s = (array.reshape(TILE_CELLS) for array in arrays)
-        return CellHistory(self.cells, *times_s)
-
-    def drop_earlier_changes(self, since_s: float) -> "CellHistory":
-        """Return the history in which a cell that changed before `since_s` has always been so."""
-        is_settled = self.mark_filled_cells() & (self.occupied_s < since_s)
-        return self._replace(
-            occupied_s=np.where(is_settled, -np.inf, self.occupied_s),
-            first_free_s=np.where(is_settled, np.inf, self.first_free_s),
-            freed_s=np.where(self.freed_s < since_s, np.nan, self.freed_s),
-            moved_s=np.where(self.moved_s < since_s, np.nan, self.moved_s),
-        )
-
-    def mark_changed_cells(self) -> _Mask:
-        return np.asarray(
-            np.isfinite(self.freed_s) | np.isfinite(self.moved_s) | self.mark_filled_cells()
-        )
-
-    def mark_filled_cells(self) -> _Mask:
-        was_free = self.first_free_s <= self.occupied_s - _MIN_SMALL_LIFETIME_S
-        return np.asarray((self.cells == CELL_OCCUPIED) & was_free)
-
-
 def find_changes(
-    layout: MapLayout, histories: Mapping[int, CellHistory], uncertainty_codes: bytes
+    layout: MapLayout,
+    histories: Mapping[int, CellHistory],
+    uncertainty_codes: bytes,
+    since_s: float = 0.0,
 ) -> Iterator[tuple[Change, list[tuple[int, ChangedCell]]]]:
-    """Yield each change with its cells and their tiles. See `SwarmStatus.tile_uncertainties`."""
+    """Yield each change from `since_s` on, with its cells and their tiles.
+
+    See `SwarmStatus.tile_uncertainties` for `uncertainty_codes`.
+    """
     if not histories:
         return
     tile_indices = np.array([layout.grid.get_tile_index(tile) for tile in histories])
@@ -151,13 +79,19 @@ def find_changes(
         for array, tile_array in zip(history, tile_history, strict=True):
             np.asarray(array)[block] = tile_array
         errors_m[block] = uncertainty_codes[tile] * UNCERTAINTY_UNIT_M if uncertainty_codes else 0
-    is_freed, is_occupied = np.isfinite(history.freed_s), history.cells == CELL_OCCUPIED
-    # Surface that has only moved to the next layer is still there.
-    is_freed[:, :, 1:] &= ~is_occupied[:, :, :-1]
-    is_freed[:, :, :-1] &= ~is_occupied[:, :, 1:]
-    is_stable = is_freed & (history.occupied_s <= history.freed_s - _MIN_SMALL_LIFETIME_S)
+    history = history.date_slab_faces().drop_earlier_changes(since_s)
+    is_occupied, settled_s = history.cells == CELL_OCCUPIED, history.freed_s - MIN_STABLE_S
+    stacked_s = np.where(is_occupied, history.occupied_s, -np.inf)
+    stacked_s = ndimage.maximum_filter(stacked_s, (1, 1, 3))
+    is_open = np.isfinite(history.freed_s) & ~ndimage.maximum_filter(is_occupied, (1, 1, 3))
+    # Surface that has only moved to the next layer is still there. A slab that has lost one face
+    # is not, although its other face remains until a scout looks from that side.
+    is_face = np.maximum(history.occupied_s, stacked_s) <= settled_s
+    is_freed = is_open | ndimage.binary_opening(is_face, _CORE[..., None])
+    is_stable = is_freed & (history.occupied_s <= settled_s)
+    is_rim = is_occupied & ~history.mark_changed_cells()
     is_exact = errors_m < grid.cell_m / 2
-    is_hole = _mark_hole_cells(is_stable, history.cells) & is_exact
+    is_hole = _mark_hole_cells(is_stable & is_open, history.cells) & is_exact
     is_filled = history.mark_filled_cells() & _mark_surveyed_cells(history) & is_exact
     heights_m = grid.origin[2] + (first_cell[2] + np.arange(shape[2]) + 0.5) * grid.cell_m
     floors = np.searchsorted(layout.floor_levels_m, heights_m + _SLAB_CELLS * grid.cell_m, "right")
@@ -165,7 +99,7 @@ def find_changes(
     for floor in np.unique(floors).tolist():
         layers = np.flatnonzero(floors == floor)
         is_stable_column, is_hole_column, error_m = (
-            array[:, :, layers].max(axis=2) for array in (is_stable, is_hole, errors_m)
+            array[:, :, layers].max(axis=2) for array in (is_stable & is_open, is_hole, errors_m)
         )
         for cells, columns in _list_areas(is_freed, layers, is_hole_column):
             count = len(columns[0])
@@ -177,7 +111,9 @@ def find_changes(
             ):
                 changes = np.where(is_stable[cells], CellChange.FREED_STABLE, CellChange.FREED)
                 positions = np.transpose(cells) + first_cell
-                yield _describe_area(layout, floor, positions, changes, history.freed_s[cells])
+                area = _describe_area(layout, floor, positions, changes, history.freed_s[cells])
+                rim, rim_s = _find_rim(is_rim, np.transpose(cells), history.freed_s[cells])
+                yield _add_rim(layout.grid, *area, rim + first_cell, rim_s)
         for cells, columns in _list_areas(np.isfinite(history.moved_s), layers, False):
             if len(columns[0]) >= _MIN_COLUMN_COUNT:
                 changes = np.full(len(cells[0]), CellChange.MOVED)
@@ -254,16 +190,8 @@ def _describe_area(
     """`positions` has the index in the grid of each cell of the area."""
     grid = layout.grid
     column_times_s: dict[tuple[int, int], float] = {}
-    changed_cells = []
-    for position, change, t in zip(positions, changes, changed_s.tolist(), strict=True):
-        column = position[0], position[1]
-        column_times_s[column] = min(t, column_times_s.get(column, math.inf))
-        tile_index, cell = np.divmod(position, TILE_CELLS)
-        index = int(np.ravel_multi_index(tuple(cell), TILE_CELLS))
-        tile = grid.get_tile_id(*tile_index.tolist())
-        changed_cells.append((tile, ChangedCell(index, CellChange(change), round(t, 1))))
-    corners = np.array([positions.min(axis=0), positions.max(axis=0) + 1])[:, :2]
-    (x0, y0), (x1, y1) = (corners * grid.cell_m + grid.origin[:2]).tolist()
+    for (x, y, _), t in zip(positions.tolist(), changed_s.tolist(), strict=True):
+        column_times_s[x, y] = min(t, column_times_s.get((x, y), math.inf))
     count = len(column_times_s)
     times_s = sorted(round(t, 1) for t in column_times_s.values())
     t = times_s[max(count - _MIN_COLUMN_COUNT, count // 2)]
@@ -271,7 +199,54 @@ def _describe_area(
     kind = _KINDS.get(int(changes[0]), "gone")
     z_m = round(grid.origin[2] + (float(np.median(positions[:, 2])) + 1) * grid.cell_m, 2)
     area_m2 = count * grid.cell_m**2
-    return Change(floor, (x0, y0), (x1, y1), area_m2, t, kind, z_m, first_t), changed_cells
+    change = Change(floor, *_compute_box(grid, positions), area_m2, t, kind, z_m, first_t)
+    return change, _list_changed_cells(grid, positions, changes, changed_s)
+
+
+def _compute_box(
+    grid: TileGrid, positions: NDArray[np.int_]
+) -> tuple[tuple[float, float], tuple[float, float]]:
+    corners = np.array([positions.min(axis=0), positions.max(axis=0) + 1])[:, :2]
+    (x0, y0), (x1, y1) = (corners * grid.cell_m + grid.origin[:2]).tolist()
+    return (x0, y0), (x1, y1)
+
+
+def _list_changed_cells(
+    grid: TileGrid, positions: NDArray[np.int_], changes: NDArray[np.int_], changed_s: _Times
+) -> list[tuple[int, ChangedCell]]:
+    tile_indices, cells = np.divmod(positions, TILE_CELLS)
+    columns = tile_indices, np.ravel_multi_index(tuple(cells.T), TILE_CELLS), changes, changed_s
+    return [
+        (grid.get_tile_id(*tile_index), ChangedCell(index, CellChange(change), round(t, 1)))
+        for tile_index, index, change, t in zip(*(c.tolist() for c in columns), strict=True)
+    ]
+
+
+def _find_rim(
+    is_rim: _Mask, positions: NDArray[np.intp], changed_s: _Times
+) -> tuple[NDArray[np.intp], _Times]:
+    """Return the cells of `is_rim` that touch `positions`, each with the latest time there."""
+    order = np.argsort(-changed_s)
+    neighbors = (positions[order, None] + _NEIGHBOR_OFFSETS).reshape(-1, 3)
+    cells, first = np.unique(neighbors.clip(0, np.subtract(is_rim.shape, 1)), True, axis=0)
+    is_kept = is_rim[*cells.T]
+    return cells[is_kept], changed_s[order][first[is_kept] // len(_NEIGHBOR_OFFSETS)]
+
+
+def _add_rim(
+    grid: TileGrid,
+    change: Change,
+    cells: list[tuple[int, ChangedCell]],
+    positions: NDArray[np.int_],
+    changed_s: _Times,
+) -> tuple[Change, list[tuple[int, ChangedCell]]]:
+    """A cell stays occupied while any surface is left in it, so the true edge is in the rim."""
+    if not len(positions):
+        return change, cells
+    corners = np.array([change.minimum, change.maximum, *_compute_box(grid, positions)])
+    minimum, maximum = tuple(corners.min(axis=0).tolist()), tuple(corners.max(axis=0).tolist())
+    rim = _list_changed_cells(grid, positions, np.full(len(positions), CellChange.RIM), changed_s)
+    return replace(change, minimum=minimum, maximum=maximum), cells + rim
 
 
 def _mark_hole_cells(is_freed: _Mask, cells: NDArray[np.uint8]) -> _Mask:
@@ -289,5 +264,5 @@ def _mark_surveyed_cells(history: CellHistory) -> _Mask:
     appears in it may have been there all along. A restored change has passed this test already.
     """
     known_s = ndimage.maximum_filter(np.minimum(history.first_free_s, history.occupied_s), 3)
-    is_surveyed = known_s <= history.occupied_s - _MIN_SMALL_LIFETIME_S
+    is_surveyed = known_s <= history.occupied_s - MIN_STABLE_S
     return np.asarray(is_surveyed | np.isneginf(history.first_free_s))

@@ -133,6 +133,8 @@ class CellChange(IntEnum):
     FILLED = 2
     MOVED = 3
     """Its floor or ceiling has risen or sunk."""
+    RIM = 4
+    """It is still occupied, but borders on freed cells, so part of its surface may be gone."""
 
 
 class ChangedCell(NamedTuple):

@@ -1,6 +1,6 @@
 """The labelled symbols on a printed plan. The figure has one pixel per typographic point.
 
-Labels keep clear of holes and of the route, and a symbol is an outline unless the hole under it is larger.
+Labels keep clear of holes and the route. A symbol is an outline unless the hole under it is larger.
 """
 
 from collections.abc import Sequence
