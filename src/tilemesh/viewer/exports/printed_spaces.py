@@ -17,7 +17,7 @@ HOLE_ZORDER: Final = 5
 """What is drawn above holes is an outline, or is positioned beside them."""
 _HATCHES: Final = {
     Space.UNKNOWN: "////",
-    Space.SLOPE: "ooo",
+    Space.SLOPE: "+++++",
     Space.LOW: ".....",
     Space.HOLE: "xxxxx",
 }
