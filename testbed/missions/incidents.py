@@ -1,10 +1,13 @@
 """Flies variants of a small incident."""
 
+from contextlib import closing
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 
-from tilemesh.runtime.options import DEFAULT_OPTIONS
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario, parse_scenario
@@ -39,6 +42,24 @@ def simulate_incident(output_directory, *overrides, options=DEFAULT_OPTIONS, **k
     assert run.valid, run.invalid_reasons
     assert not run.violations
     return RunDirectory(output_directory)
+
+
+def patch_landings(entrance):
+    """Every drone counts as landed at `entrance`. With None, every disk ends with its radio."""
+    target = "tilemesh.runtime.faults.injector.find_landing_entrance"
+    return mock.patch(target, return_value=entrance)
+
+
+def create_recovering_options(output_directory):
+    """The operator of a single tablet approves every recovery that it offers."""
+    tablets = []
+
+    def approve_recoveries(t, telemetry):
+        with closing(RunDirectory(output_directory).open_database("tablet")) as database:
+            stalls = TabletStore(database).read_status().stalls
+        tablets[-1].approve_recoveries([stall.recovery_id for stall in stalls])
+
+    return RunOptions(monitor=approve_recoveries, tablet_hook=lambda n, *_: tablets.append(n))
 
 
 def read_last_status(directory, name):

@@ -2,19 +2,19 @@
 
 import shutil
 from collections import Counter
-from contextlib import closing
 
 import pytest
 
 from testbed.missions.incidents import (
+    create_recovering_options,
     list_acknowledgement_times,
+    patch_landings,
     read_last_status,
     simulate_incident,
 )
 from tilemesh.api import evaluate_mission
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
-from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
@@ -90,13 +90,29 @@ def test_a_fault_near_the_end_loses_nothing(tmp_path, faults):
     check_nothing_is_lost(simulate_incident(tmp_path, faults=faults))
 
 
-def test_no_acknowledged_delta_is_lost_if_the_tablet_is_silent_until_the_end(tmp_path):
-    """Scouts write on, so some of their reads are of versions that no remaining log has."""
-    outage = {"at_s": 62, "kind": "out_of_range", "target": "tablet", "duration_s": 100}
-    audit = audit_run(simulate_incident(tmp_path, faults=[outage]).path)
-    assert audit.acknowledged_count > 100
-    assert audit.acknowledged_lost == 0
-    assert [text for text in audit.violations if not text.endswith("no log produces")] == []
+@pytest.mark.parametrize(("at_s", "min_count"), [(35, 10), (62, 101)])
+def test_no_acknowledged_delta_is_lost_if_the_tablet_is_silent_until_the_end(
+    tmp_path, at_s, min_count
+):
+    """Scouts write on, so some of their reads are of versions that only the lost disks had."""
+    outage = {"at_s": at_s, "kind": "out_of_range", "target": "tablet", "duration_s": 100}
+    with patch_landings(None):
+        check_nothing_is_lost(simulate_incident(tmp_path, faults=[outage]), min_count)
+    shutil.rmtree(tmp_path / "lost-logs")
+    assert any(text.endswith("no log produces") for text in audit_run(tmp_path).violations)
+
+
+def test_a_tablet_that_cannot_write_its_archive_stops_no_acknowledgement(tmp_path):
+    def break_archive(node, node_directory, get_time):
+        if node_directory.name == "tablet-1":
+            (node_directory / "node.archive").symlink_to("/dev/full")
+
+    options = RunOptions(tablet_hook=break_archive)
+    directory = simulate_incident(tmp_path, options=options, tablets=[{}])
+    assert read_last_status(directory, "tablet-1")["archive"]["failure"]
+    (directory.get_node_directory("tablet-1") / "node.archive").unlink()
+    check_nothing_is_lost(directory)
+    assert list_acknowledgement_times(directory)[-1] > CLOSING_S - 5
 
 
 def test_writes_stop_while_the_tablet_is_too_far_behind(tmp_path):
@@ -110,17 +126,26 @@ def test_writes_stop_while_the_tablet_is_too_far_behind(tmp_path):
 
 
 def test_the_archive_follows_a_recovery(tmp_path):
-    tablets = []
-
-    def approve_recoveries(t, telemetry):
-        with closing(RunDirectory(tmp_path).open_database("tablet")) as database:
-            stalls = TabletStore(database).read_status().stalls
-        tablets[-1].approve_recoveries([stall.recovery_id for stall in stalls])
-
-    options = RunOptions(monitor=approve_recoveries, tablet_hook=lambda n, *_: tablets.append(n))
+    options = create_recovering_options(tmp_path)
     faults = [{"at_s": 50, "kind": "destroy", "target": "replicas", "count": 3}]
     overrides = "swarm.radio_time_s=190", "duration_s=195", "swarm.hotspot_drones=0"
     directory = simulate_incident(tmp_path, *overrides, options=options, faults=faults)
     assert read_last_status(directory, "tablet")["archive"]["is_complete"]
     assert any(get_epoch(row.version) for row in replay_run(tmp_path).applied)
     assert audit_run(tmp_path).acknowledged_lost == 0
+
+
+def test_a_recovery_from_a_short_log_restores_the_archived_deltas(tmp_path):
+    """Only the replicas that have missed 45 s survive, so the tablet alone has those deltas."""
+    faults = [
+        {"at_s": 25, "kind": "crash", "target": "replicas", "count": 2, "duration_s": 50},
+        {"at_s": 70, "kind": "destroy", "target": "replicas", "count": 3},
+    ]
+    overrides = "swarm.radio_time_s=210", "duration_s=215"
+    options = create_recovering_options(tmp_path)
+    directory = simulate_incident(
+        tmp_path, *overrides, "merge.send_redundant=false", options=options, faults=faults
+    )
+    check_nothing_is_lost(directory, min_acknowledged_count=50)
+    rows = replay_run(tmp_path).applied
+    assert sum(get_epoch(row.base_version) < get_epoch(row.version) for row in rows) > 40

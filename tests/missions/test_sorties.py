@@ -2,8 +2,8 @@
 
 import math
 import shutil
+from contextlib import closing
 from operator import attrgetter
-from unittest import mock
 
 import msgspec
 import pytest
@@ -14,6 +14,7 @@ from testbed.missions.incidents import (
     list_acknowledgement_times,
     list_sorties,
     load_incident,
+    patch_landings,
     read_last_status,
     simulate_incident,
 )
@@ -21,11 +22,13 @@ from testbed.viewer.clients import create_client
 from tilemesh.api import evaluate_mission, run_mission
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.nodes.tablet.sortie_start import build_checkpoint
 from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.archive.messages import Segment
 from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
-from tilemesh.runtime.archive_files import read_checkpoint
-from tilemesh.runtime.disk import open_node_file
+from tilemesh.runtime.archive_files import read_archives, read_checkpoint
+from tilemesh.runtime.disk import SqliteDisk, open_node_file
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import read_tablet_views
 from tilemesh.world.motion.drone import Drone
@@ -137,11 +140,45 @@ def test_a_tablet_that_misses_a_sortie_restores_its_deltas_in_the_next(tmp_path)
     assert any(get_epoch(row.base_version) == 0 and get_epoch(row.version) == 64 for row in rows)
 
 
+def test_a_wiped_tablet_copies_the_earlier_sorties_and_outlives_the_others(tmp_path):
+    faults = [
+        {"at_s": 10_000, "kind": "wipe", "target": "tablet", "tablet": 1},
+        {"at_s": 255_000, "kind": "destroy", "target": "tablet", "tablet": 0},
+    ]
+    with patch_landings(None):
+        simulate_incident(tmp_path, *SORTIE_OVERRIDES, **KEYS, faults=faults)
+    audit = audit_run(tmp_path)
+    assert (audit.violations, audit.acknowledged_lost, audit.archive_count) == ([], 0, 3)
+
+
+def test_uncommitted_entries_are_in_no_checkpoint(directory, tmp_path):
+    """A later leader may have replaced them, and other tablets would then be on another branch."""
+    directory = RunDirectory(shutil.copytree(directory.path, tmp_path / "run"))
+    _, plan, next_plan = directory.read_plan().list_sorties()
+
+    def build_origins():
+        path = directory.get_database_path("tablet")
+        with closing(SqliteDisk(path, None, use_fsync=False)) as disk:
+            return [tile.checkpoint.origin for tile in build_checkpoint(disk, next_plan)]
+
+    expected, archive = build_origins(), read_archives(directory, plan)["tablet"]
+    shard, tree = max(archive.trees.items(), key=lambda item: item[1].end.index)
+    *_, entry = (e for e in tree.list_entries(tree.end) if e.command)
+    delta_id = msgspec.structs.replace(entry.command.delta_id, sequence=10**6)
+    command = msgspec.structs.replace(entry.command, delta_id=delta_id)
+    entries = (msgspec.structs.replace(entry, term=tree.end.term, command=command),)
+    end = tree.end
+    archive.add_segment(Segment(shard, end, entries, end.index))
+    assert build_origins() == expected
+    archive.add_segment(Segment(shard, end, entries, end.index + 1))
+    assert build_origins() != expected
+
+
 def test_a_tablet_reads_the_disks_that_have_landed_at_its_entrance(tmp_path):
     """The tablet hears nothing, and every landing counts as one at its entrance."""
     outage = {"at_s": 0, "kind": "out_of_range", "target": "tablet", "duration_s": 100}
     keys = {"duration_s": 7201, "sorties": list_sorties([7200], [0]), "faults": [outage]}
-    with mock.patch("tilemesh.runtime.faults.injector.find_landing_entrance", return_value=0):
+    with patch_landings(0):
         directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, "swarm.radio_time_s=40", **keys)
     checkpoint = read_checkpoint(directory, directory.read_plan().list_sorties()[1])
     versions = {

@@ -129,3 +129,18 @@ def test_the_archive_of_another_mission_is_neither_read_nor_overwritten():
     assert other.trees[0].end == LOG_START
     other.add_segment(create_segment(other_log := create_log(2), 0, 1))
     assert (read_entries(file), read_entries(file, "other")) == (log, other_log)
+
+
+def test_two_trees_converge_by_their_term_ends():
+    current, superseded = create_log(1, 1, 3, 3, 4), create_log(1, 1, 2, 2)
+    first, second = LogTree(), LogTree()
+    first.add_segment(create_segment(current, 0, 5, 4, is_final=True))
+    second.add_segment(create_segment(superseded, 0, 4))
+    for source, target in (first, second), (second, first):
+        segments = source.list_missing_segments(0, target.list_term_ends())
+        assert not any(target.has_position(s.end) for s in segments if s.entries)
+        assert all(segment.previous.index >= 2 for segment in segments)
+        for segment in segments:
+            target.add_segment(segment)
+    assert first.list_logs() == second.list_logs() == [(current, 4, True), (superseded, 4, False)]
+    assert first.list_committed_ends() == [LogPosition(3, 4), LogPosition(2, 4)]

@@ -22,12 +22,12 @@ def test_archived_entry_that_a_later_leader_replaces_does_not_count():
     end, server = LogPosition(*shard.log.end), shard.archive_server
     assert end.index > shard.log.commit_index
     server.handle_request(cluster.now, TABLET_ID, ArchiveRequest(0, 1, end, LOG_START, True))
-    assert not server.awaits_archive(RADIO_TIME_S / 2, end.index)
+    assert server.awaits_archive(end.index)
 
     cluster.isolate_replica(old_leader)
     cluster.run_until(lambda: cluster.find_leader() not in (None, old_leader), 120)
     client.write_versions(3)
     cluster.cut_links.clear()
     cluster.run_until(lambda: shard.log.commit_index >= end.index, 120)
-    assert server.awaits_archive(RADIO_TIME_S / 2, end.index)
+    assert server.awaits_archive(end.index)
     assert not server.has_entry(end.index)

@@ -87,7 +87,7 @@ class Navigator:
         if self._pilot:
             self._pilot.has_clear_start = has_awaited_launch or self._trail.is_at_start(position)
         self._search = ContactSearch(plan, self._trail, generator, now)
-        self._map_return, self._shift_count = MapReturn(), 0
+        self._map_return, self._shift_count = MapReturn(plan), 0
         self._station: Vector | None = None
         self._approach: StationApproach | None = None
         self._uplink_position: Vector | None = None
@@ -193,7 +193,7 @@ class Navigator:
         was_verified = not self._map_return.is_unverified
         is_verified |= self._survey is None
         self._map_return.record_pose(
-            now, is_verified=is_verified, is_at_entrance=self._trail.is_at_start(position)
+            now, position, is_verified=is_verified, is_at_entrance=self._trail.is_at_start(position)
         )
         has_shifted, self._shift_count = shift_count != self._shift_count, shift_count
         if self._pilot is None:
@@ -309,7 +309,10 @@ class Navigator:
 
     def _select_target(self, pilot: Pilot, now: float, tree: Records) -> int:
         grid, self._is_verifying = self._table.grid, False
-        if self._search.is_active or (self._map_return.is_active(now) and not self.is_relay):
+        seeks_map = self._map_return.is_active(now) and not self.is_relay
+        if seeks_map and (goal := self._map_return.goal) and not self._search.is_active:
+            return pilot.select_transit_target(now, tree, grid.find_sector(goal))
+        if self._search.is_active or seeks_map:
             return self._trail.select_target(pilot, now, tree)
         if self._station is None:
             self._is_verifying = self._has_floor

@@ -186,6 +186,12 @@ class Status(IntEnum):
     """Not final: a superseded log may have applied the delta, so the scout sends a `Withdrawal`."""
     WITHHELD = 7
     """Not final: the delta is applied, but one collapse could destroy all of its copies."""
+    UNARCHIVED = 8
+    """Not final: its copies are spread, but the radios will stop, and the tablets lack it."""
+
+    @property
+    def is_withheld(self) -> bool:
+        return self in (Status.WITHHELD, Status.UNARCHIVED)
 
 
 class Outcome(Message, frozen=True, tag=8):
@@ -194,4 +200,4 @@ class Outcome(Message, frozen=True, tag=8):
     delta_id: DeltaId
     status: Status
     version: Unsigned
-    """The version that the delta created if `APPLIED` or `WITHHELD`, else the current version."""
+    """The version that the delta created if it is applied, else the current version."""

@@ -86,6 +86,8 @@ class Sortie(msgspec.Struct, frozen=True):
 
     The checkpoint may be blank all the same, and that tablet then restores the map in flight.
     """
+    match_positions: tuple[Vector, ...] = ()
+    """Where a scout flies that finds no match on its way. With a map, there is at least one."""
 
 
 def count_sortie_epochs(replica_count: int) -> int:

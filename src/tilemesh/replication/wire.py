@@ -22,6 +22,7 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.replication.archive.messages import ARCHIVE_MESSAGE_TYPES
+from tilemesh.replication.checkpoint.history_messages import HistoryReply, HistoryRequest
 from tilemesh.replication.checkpoint.records import CHECKPOINT_MESSAGE_TYPES
 from tilemesh.replication.raft.messages import (
     Append,
@@ -168,6 +169,8 @@ MESSAGE_TYPES: Final = (
     Withdrawal,
     *ARCHIVE_MESSAGE_TYPES,
     *CHECKPOINT_MESSAGE_TYPES,
+    HistoryRequest,
+    HistoryReply,
 )
 
 _ENCODER: Final = msgspec.msgpack.Encoder()

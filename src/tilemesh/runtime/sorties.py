@@ -15,7 +15,10 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.tablet.match_positions import list_match_positions
 from tilemesh.nodes.tablet.sortie_start import build_checkpoint, prepare_tablet
+from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_distance, get_station
 from tilemesh.replication.archive.disk_import import import_replica_logs
@@ -122,7 +125,12 @@ def _prepare_sortie(mission: Mission, idle_since_s: float) -> None:
     checkpoint = max(candidates, key=lambda c: sum(t.origin.version for t in c), default=blank)
     digest = compute_checkpoint_digest(tile.origin for tile in checkpoint)
     has_map = any(tile.checkpoint.snapshot for tiles in rebuilt.values() for tile in tiles)
-    sortie = replace(plan.sortie, checkpoint_digest=digest, has_map=has_map)
+    model, states = SceneModel(plan.merge_rule), map(TileCheckpoint.load_state, checkpoint)
+    views = {n: model.build_view(s, Quality.GEOMETRY) for n, s in enumerate(states) if s}
+    positions = (*list_match_positions(plan, views), plan.tablet_positions[0]) * has_map
+    sortie = replace(
+        plan.sortie, checkpoint_digest=digest, has_map=has_map, match_positions=positions
+    )
     mission.plan = plan = replace(plan, sortie=sortie)
     for node_id, tiles in rebuilt.items():
         with open_disk(node_id) as disk:

@@ -20,6 +20,7 @@ from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import archives, store
 from tilemesh.runtime.archive_files import read_archives, read_checkpoint
+from tilemesh.runtime.lost_logs import open_lost_logs
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -59,6 +60,8 @@ class ReplicaLogs:
     """By tile, then by replica name."""
     archives: dict[int, list[TileLog]] = field(default_factory=lambda: defaultdict(list))
     """By tile."""
+    lost_logs: dict[int, list[TileLog]] = field(default_factory=lambda: defaultdict(list))
+    """By tile, those of `runtime.lost_logs` that go beyond every archive."""
     epochs: Counter[int] = field(default_factory=Counter)
     """By shard, the highest that a replica has applied."""
     past_members: dict[int, set[int]] = field(default_factory=lambda: defaultdict(set))
@@ -137,9 +140,17 @@ def read_replica_logs(directory: RunDirectory, plan: MissionPlan) -> ReplicaLogs
         chunk_size=_REPLICAS_PER_TASK,
     ):
         logs.merge_logs(disk_logs)
-    for name, archive in read_archives(directory, plan).items():
+    tablet_archives = read_archives(directory, plan)
+    for name, archive in tablet_archives.items():
         logs.merge_logs(_group_archive(name, archive, states))
         logs.archive_names.add(name)
+    for shard, tree in open_lost_logs(directory, plan).trees.items():
+        trees = [item.trees[shard] for item in tablet_archives.values() if shard in item.trees]
+        for end in (*tree.list_committed_ends(), tree.end):
+            if not any(other.has_position(end) for other in trees):
+                entries = list(enumerate(tree.list_entries(end), 1))
+                for tile, tile_log in _group_entries(shard, entries, 0, states).items():
+                    logs.lost_logs[tile].append(tile_log)
     return logs
 
 

@@ -21,7 +21,7 @@ from tilemesh.evaluation.audit.completeness import (
 )
 from tilemesh.evaluation.audit.lineage import check_lineage
 from tilemesh.evaluation.audit.replay import TILES_PER_TASK, TileReplay, TileReplays, format_digest
-from tilemesh.evaluation.audit.replica_logs import read_replica_logs
+from tilemesh.evaluation.audit.replica_logs import TileLog, read_replica_logs
 from tilemesh.evaluation.audit.tile_audit import TileAudit, Violation
 from tilemesh.evaluation.history import History, HistoryEvent, ReadEvent, SubmitEvent, read_history
 from tilemesh.evaluation.parallel import map_in_workers
@@ -157,16 +157,21 @@ class _Auditor:
         self, sortie: int, tile: int, events: list[HistoryEvent], earlier_events: list[HistoryEvent]
     ) -> TileAudit:
         logs, superseded_logs = self.sortie_logs[sortie].split_logs(tile)
-        named_logs = {str(index): log for index, log in enumerate(superseded_logs)}
+
+        def replay_logs(tile_logs: Iterable[TileLog]) -> list[TileReplay]:
+            named_logs = {str(index): log for index, log in enumerate(tile_logs)}
+            return list(TileReplays(self._model, self._plan, tile, named_logs).replays.values())
+
         return TileAudit(
             TileReplays(self._model, self._plan, tile, logs),
-            list(TileReplays(self._model, self._plan, tile, named_logs).replays.values()),
+            replay_logs(superseded_logs),
             self._empty_replay,
             events,
             self._plan.max_base_age,
             lambda t: self._list_lost_disks(sortie, tile, t),
             self._boot_periods_s,
             earlier_events,
+            replay_logs(self.sortie_logs[sortie].lost_logs.get(tile, ())),
         )
 
     def _convert_stored_view(self, reader: str, row: StoredView) -> ReadEvent:

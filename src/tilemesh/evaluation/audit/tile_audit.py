@@ -31,12 +31,15 @@ class TileAudit:
         list_lost_disks: Callable[[float], set[str]],
         boot_periods_s: Mapping[tuple[str, int], tuple[float, float]],
         earlier_events: Sequence[HistoryEvent] = (),
+        lost_replays: Sequence[TileReplay] = (),
     ) -> None:
         """`list_lost_disks(t)` names the shard's members that lost their disk after time `t`.
 
         `boot_periods_s` has the first and last time of each node's boots. `earlier_events` are of
-        the sorties before this one, from which it may restore deltas and views.
+        the sorties before this one, from which it may restore deltas and views. `lost_replays` are
+        of logs that no disk has any more, so they verify only what was read.
         """
+        self._lost_replays = lost_replays
         self._boot_periods_s = boot_periods_s
         self._replays = replays
         self._superseded_replays = superseded_replays
@@ -104,6 +107,10 @@ class TileAudit:
         is_current = count == 0 or (count <= self._version and self._replay.has_version(version))
         superseded = [replay for replay in self._superseded_replays if replay.has_version(version)]
         return [self._replay] * is_current + superseded
+
+    def _list_read_replays(self, version: int) -> list[TileReplay]:
+        lost_replays = (replay for replay in self._lost_replays if replay.has_version(version))
+        return self._list_replays(version) or list(lost_replays)
 
     def _check_contents(self) -> Iterator[Violation]:
         unverified_count = 0
@@ -260,7 +267,7 @@ class TileAudit:
         submit, name = self._submits.get(refusal.delta), _describe_delta(refusal)
         if refusal.reason not in _REFUSAL_REASONS:
             yield 4, f"{name} was refused without a final reason: {refusal.reason!r}"
-        if not (self._list_replays(refusal.version) or self._may_follow_gap(refusal.version)):
+        if not (self._list_read_replays(refusal.version) or self._may_follow_gap(refusal.version)):
             yield 5, f"{name} was refused at version {refusal.version}, which no log produces"
         if submit is None:
             yield 2, f"{name} was refused, but never submitted"
@@ -316,7 +323,7 @@ class TileAudit:
 
     def _check_base(self, submit: SubmitEvent) -> Iterator[Violation]:
         version, quality = submit.base_version, submit.base_quality
-        if quality is None or not (replays := self._list_replays(version)):
+        if quality is None or not (replays := self._list_read_replays(version)):
             return
         views = (replay.get_view(remove_epoch(version), quality) for replay in replays)
         if submit.base_digest not in set(map(format_digest, views)):
@@ -324,7 +331,7 @@ class TileAudit:
 
     def _check_read(self, read: ReadEvent) -> Iterator[Violation]:
         description = f"{read.node} read tile {read.tile} at version {read.version}"
-        replays, count = self._list_replays(read.version), remove_epoch(read.version)
+        replays, count = self._list_read_replays(read.version), remove_epoch(read.version)
         matches = [r for r in replays if format_digest(r.states[count]) == read.digest]
         if read.digest is None or read.quality is None or read.view_digest is None:
             yield 3, f"{description} without a digest, quality or view_digest"

@@ -42,6 +42,7 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.archive.deadline import compute_closing_time
 
 _MAX_WRITE_COUNT: Final = 80
 _MAX_BATCH_TILE_COUNT: Final = 16
@@ -466,13 +467,18 @@ class TileWriter(ABC, Generic[_Delta]):
         shard = self._get_shard(write.tile)
         del self._writes[write.tile]
         self._reader.record_version(write.tile, outcome.version)
-        if outcome.status in (Status.APPLIED, Status.WITHHELD) and not write.is_committed:
+        if (
+            outcome.status == Status.APPLIED or outcome.status.is_withheld
+        ) and not write.is_committed:
             write.is_committed = True
             self._record_commit(delta, outcome.version)
-        if outcome.status == Status.WITHHELD:
+        if outcome.status == Status.UNARCHIVED and delta.evidence_bytes:
+            self._release_evidence(delta)  # If the radios stop first, this scout's does too.
+        if outcome.status.is_withheld:
             write.timeout_count, write.busy_s = 0, math.inf
-            self._withheld.setdefault(shard, WithheldWrites(now)).add_write(now, write)
+            closing_s = compute_closing_time(self._context.plan)
+            self._withheld.setdefault(shard, WithheldWrites(now, closing_s)).add_write(now, write)
             return
         if write.is_committed and shard in self._withheld:
-            self._withheld[shard].release_writes()
+            self._withheld[shard].release_writes(now)
         self._resolve_delta(delta, outcome)

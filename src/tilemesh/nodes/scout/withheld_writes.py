@@ -10,13 +10,15 @@ from typing import Final, Generic, TypeVar
 _MIN_QUERY_INTERVAL_S: Final = 4.0
 _MAX_QUERY_INTERVAL_S: Final = 30.0
 _QUERY_INTERVAL_FRACTION: Final = 0.5
-"""Of the time for which the shard has been withholding."""
+"""Of the time for which the shard has acknowledged nothing."""
 
 _Write = TypeVar("_Write")
 
 
 class WithheldWrites(Generic[_Write]):
-    def __init__(self, now: float) -> None:
+    def __init__(self, now: float, closing_s: float) -> None:
+        """From `closing_s` on, little radio time is left, and nothing else needs it."""
+        self._closing_s = closing_s
         self.writes: list[_Write] = []
         self._withheld_at = now
         self.query_at = math.inf
@@ -31,7 +33,8 @@ class WithheldWrites(Generic[_Write]):
         if now < self.query_at < math.inf:
             return
         interval_s = _MIN_QUERY_INTERVAL_S + _QUERY_INTERVAL_FRACTION * (now - self._withheld_at)
-        self.query_at = now + min(interval_s, _MAX_QUERY_INTERVAL_S)
+        max_interval_s = max(self._closing_s - now, _MIN_QUERY_INTERVAL_S)
+        self.query_at = now + min(interval_s, max_interval_s, _MAX_QUERY_INTERVAL_S)
 
-    def release_writes(self) -> None:
-        self.query_at = -math.inf
+    def release_writes(self, now: float) -> None:
+        self._withheld_at, self.query_at = now, -math.inf

@@ -32,7 +32,10 @@ from tilemesh.replication.archive.messages import (
     LogPosition,
 )
 from tilemesh.replication.archive.store import Archive
+from tilemesh.replication.checkpoint.history import SiteHistory
 
+_EARLY_RATE_FRACTION: Final = 0.06
+"""Of the bit rate, while the map grows slowly. Acknowledgements wait for the archive."""
 _SPARE_RATE_FRACTION: Final = 0.2
 _PRIORITY_RATE_FRACTION: Final = 0.4
 _MAX_BURST_S: Final = 0.5
@@ -62,7 +65,7 @@ class _ShardProgress:
     request_id: int | None = None
     requested_at: float = -math.inf
     source_id: int | None = None
-    """The replica that has more entries to send."""
+    """The replica that has just sent entries. The next request confirms them, and asks for more."""
     miss_count: int = 0
     """Requests since the leader's last reply."""
     withheld_at: float = math.inf
@@ -70,8 +73,10 @@ class _ShardProgress:
 
 
 class Archiver:
-    def __init__(self, context: NodeContext, directory: ShardDirectory, now: float) -> None:
-        self._context, self._directory = context, directory
+    def __init__(
+        self, context: NodeContext, directory: ShardDirectory, history: SiteHistory, now: float
+    ) -> None:
+        self._context, self._directory, self._history = context, directory, history
         timers, placement = RequestTimers(context.mesh, _MIN_TIMEOUT_S), context.placement
         self._shards = {
             shard: _ShardProgress(RetrySchedule(timers))
@@ -124,12 +129,14 @@ class Archiver:
         if progress is None or self._archive is None or source not in plan.replica_ids:
             return
         self._budget_bytes -= sum(e.command.payload_bytes for e in segment.entries if e.command)
-        try:
-            self._archive.add_segment(segment)
-        except sqlite3.Error as error:
-            self._record_failure(error)
-            return
-        self._failure, tree = None, self._archive.trees[segment.shard]
+        tree = self._archive.trees[segment.shard]
+        if not tree.has_segment(segment):
+            try:
+                self._archive.add_segment(segment)
+            except sqlite3.Error as error:
+                self._record_failure(error)
+                return
+            self._failure = None
         is_awaited = reply.request_id == progress.request_id
         is_next = is_awaited or segment.previous == progress.end
         if is_next and segment.entries and tree.has_position(segment.end):
@@ -138,8 +145,7 @@ class Archiver:
             return
         progress.request_id = None
         progress.retries.record_reply(now)
-        has_more = bool(segment.entries) and segment.end.index < reply.last_index
-        progress.source_id = source if has_more else None
+        progress.source_id = source if segment.entries else None
         if reply.is_leader or reply.last_index > progress.known_index:
             progress.known_index = reply.last_index
         if reply.is_leader:
@@ -147,17 +153,18 @@ class Archiver:
         if reply.last_index and all(member in plan.replica_ids for member in reply.members):
             progress.members = reply.members
 
-    def poll(self, now: float, has_spare_air_time: bool) -> None:
+    def poll(self, now: float, is_lightly_loaded: bool, has_spare_air_time: bool) -> None:
         if self._archive is None or now - self._verified_at >= _VERIFY_INTERVAL_S:
             self._verify_archive(now)
         plan = self._context.plan
         priority_shards = {shard for shard in self._shards if self._has_priority(now, shard)}
-        fraction = _PRIORITY_RATE_FRACTION if priority_shards else _SPARE_RATE_FRACTION
+        fraction = _SPARE_RATE_FRACTION if has_spare_air_time else _EARLY_RATE_FRACTION
+        fraction = _PRIORITY_RATE_FRACTION if priority_shards else fraction
         bytes_per_s = fraction * plan.radio.bytes_per_s
         self._budget_bytes += bytes_per_s * (now - self._polled_at)
         self._budget_bytes = min(self._budget_bytes, bytes_per_s * _MAX_BURST_S)
         self._polled_at = now
-        shards = self._shards if has_spare_air_time and plan.radio_time_s else priority_shards
+        shards = self._shards if is_lightly_loaded and plan.radio_time_s else priority_shards
         due_shards = [shard for shard in shards if self._is_due(now, shard)]
         due_shards.sort(key=lambda n: (n not in priority_shards, self._shards[n].requested_at))
         for shard in due_shards:
@@ -181,15 +188,16 @@ class Archiver:
     def _is_due(self, now: float, shard: int) -> bool:
         plan, progress = self._context.plan, self._shards[shard]
         last_radio_end_s = plan.get_radio_end_s(plan.replica_ids[-1])
-        if self._archive is None or self._is_final(shard) or now >= last_radio_end_s:
+        if self._is_final(shard) or now >= last_radio_end_s:
             return False
         if progress.request_id is not None:
             return now >= progress.retries.due_at
         is_behind = progress.known_index > progress.end.index
-        if progress.source_id is not None or (is_behind and not progress.miss_count):
+        if is_behind and (progress.source_id is not None or not progress.miss_count):
             return True
         is_closed = now >= compute_closing_time(plan)
-        interval_s = _CLOSED_QUERY_INTERVAL_S if is_closed or is_behind else _QUERY_INTERVAL_S
+        is_urgent = is_closed or is_behind or progress.source_id is not None
+        interval_s = _CLOSED_QUERY_INTERVAL_S if is_urgent else _QUERY_INTERVAL_S
         return now - progress.requested_at >= interval_s
 
     def _count_requests(self, now: float) -> int:
@@ -199,13 +207,15 @@ class Archiver:
         )
 
     def _send_request(self, now: float, shard: int, *, has_priority: bool) -> None:
-        assert self._archive is not None
         context, progress = self._context, self._shards[shard]
         if progress.request_id is None:
             progress.request_id = context.platform.random.getrandbits(12)
-        committed_end = self._archive.trees[shard].find_committed_end(progress.end)
+        end = committed_end = progress.end
+        if self._archive:
+            committed_end = self._archive.trees[shard].find_committed_end(end)
+        can_store = self._failure is None
         request = ArchiveRequest(
-            shard, progress.request_id, progress.end, committed_end, has_priority
+            shard, progress.request_id, end, committed_end, has_priority, can_store
         )
         target = self._choose_target(shard)
         context.send_message(now, target, request, TrafficClass.CONTROL, key=("archive", shard))
@@ -228,14 +238,10 @@ class Archiver:
         return replica_ids[round_count % len(replica_ids)]
 
     def _verify_archive(self, now: float) -> None:
-        self._verified_at, context = now, self._context
+        self._verified_at = now
         try:
             if self._archive is None:
-                self._archive = Archive(
-                    context.platform.disk.open_file,
-                    context.plan.mission_id,
-                    context.plan.sortie.number,
-                )
+                self._archive = self._history.open_archive(self._context.plan.sortie.number)
                 for shard, progress in self._shards.items():
                     progress.end = self._archive.trees[shard].end
             else:

@@ -44,6 +44,8 @@ class FeedReceiver:
         self._blank_epochs: dict[int, int] = {}
         self.has_spare_air_time = False
         """The map has stopped growing, so other transfers do not delay it."""
+        self.is_lightly_loaded = False
+        """New geometry leaves room for a slow transfer."""
         launch_s = len(plan.replica_ids) * plan.navigation.launch_interval_s
         for shard, center in enumerate(context.placement.centers):
             if len(tiles := context.placement.get_tiles(shard)):
@@ -113,6 +115,7 @@ class FeedReceiver:
         context, feeds = self._context, self.feeds.values()
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
         credit = limit_credit(context, credit)
+        self.is_lightly_loaded = credit.accepts_refinements
         self.has_spare_air_time = credit.has_permit and credit.accepts_refinements
         context.mesh.set_announcement(now, Announcement(self.nonce, credit).encode())
         retry_factor, delay_s = context.mesh.get_retry_factor(), self._credits.capacity.delay_s

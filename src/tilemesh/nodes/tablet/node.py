@@ -20,6 +20,7 @@ from tilemesh.nodes.tablet.archiver import Archiver
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.contacts import ContactTable
 from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
+from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.nodes.tablet.pose_table import PoseTable
@@ -35,6 +36,8 @@ from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.replication.archive.messages import ArchiveReply
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
+from tilemesh.replication.checkpoint.history import SiteHistory
+from tilemesh.replication.checkpoint.history_messages import HistoryReply, HistoryRequest
 from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest, OriginList, OriginQuery
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.registers.messages import HolderAnnouncement, RegisterReply
@@ -83,9 +86,13 @@ class Tablet(MeshNode):
         self._directory = ShardDirectory(context)
         self._stalls = StallMonitor(context, self._directory, self._views)
         self._restorer = ViewRestorer(context, self._directory, self._views)
-        self._archiver = Archiver(context, self._directory, now)
+        history = SiteHistory(platform.disk.open_file, plan, context.model)
+        self._archiver = Archiver(context, self._directory, history, now)
         self._checkpoint = CheckpointCopy(node_id, plan, platform, self._mesh)
-        self._reconciler = Reconciler(context, self._directory, self._views, self._checkpoint)
+        self._copier = HistoryCopier(context, history)
+        self._reconciler = Reconciler(
+            context, self._directory, self._views, self._checkpoint, history, self._copier
+        )
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
@@ -166,6 +173,8 @@ class Tablet(MeshNode):
                 self.operator_state.client.handle_message(now, source, message)
             case ArchiveReply():
                 self._archiver.handle_reply(now, source, message)
+            case HistoryRequest() | HistoryReply():
+                self._copier.handle_message(now, source, message)
             case OriginList():
                 self._reconciler.handle_origins(now, message)
             case OriginQuery() | ChunkRequest() | Chunk():
@@ -213,7 +222,7 @@ class Tablet(MeshNode):
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now)
         self._archiver.record_withholding(now, self._list_withholding_shards(now))
-        self._archiver.poll(now, self._feed.has_spare_air_time)
+        self._archiver.poll(now, self._feed.is_lightly_loaded, self._feed.has_spare_air_time)
 
     def get_deadline(self) -> float:
         return min(self._mesh.get_deadline(), self._tick_s)

@@ -1,26 +1,27 @@
-"""Joins a tablet's history with the checkpoint from which a sortie has started.
+"""Joins a tablet's archives with the logs of the present sortie.
 
-For each tile, the tablet asks where the sortie's state came from. If its own archive goes further,
-it offers the missing deltas to the shard's leader, whose outcome records apply each once. If it is
-behind, it fetches the state, so that it can continue the next sortie. Nothing is stored about the
-progress: after a restart, it begins again.
+For each tile, the tablet asks where the sortie's state came from. If its own archives go further,
+it restores the missing deltas. If they are behind, it copies other tablets' logs and rebuilds the
+state, or else fetches that, so that it can continue the next sortie. It also restores the logs that
+a recovery has superseded. Nothing is stored about the progress: after a restart, it begins again.
 """
 
 import sqlite3
-from collections import defaultdict, deque
 from contextlib import suppress
-from dataclasses import dataclass, field
 from itertools import islice
 from typing import Final
 
 from tilemesh.network.requests import RequestTimers, RetrySchedule
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.delta_restorer import DeltaRestorer
+from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import CodedView, Restored, ViewId
+from tilemesh.protocol.messages import CodedView, ViewId
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.deadline import compute_half_time
+from tilemesh.replication.archive.messages import LogPosition
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.checkpoint.records import (
@@ -29,23 +30,12 @@ from tilemesh.replication.checkpoint.records import (
     OriginList,
     OriginQuery,
 )
-from tilemesh.replication.wire import (
-    MAX_RESTORE_COUNT,
-    RESTORE_BATCH_BYTES,
-    RestoreReply,
-    RestoreRequest,
-)
+from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.wire import RestoreReply
 
 _MIN_TIMEOUT_S: Final = 4.0
 _TILES_PER_POLL: Final = 8
 """Each is replayed, which takes tens of milliseconds."""
-
-
-@dataclass(slots=True)
-class _Restoration:
-    retries: RetrySchedule
-    commands: deque[Restored] = field(default_factory=deque)
-    request: RestoreRequest | None = None
 
 
 class Reconciler:
@@ -55,33 +45,36 @@ class Reconciler:
         directory: ShardDirectory,
         views: ViewCache,
         checkpoint: CheckpointCopy,
+        history: SiteHistory,
+        copier: HistoryCopier,
     ) -> None:
-        self._context, self._directory, self._views = context, directory, views
-        self._checkpoint, plan = checkpoint, context.plan
-        self._history = SiteHistory(context.platform.disk.open_file, plan, context.model)
+        self._context, self._views, self._checkpoint = context, views, checkpoint
+        self._history, self._copier, plan = history, copier, context.plan
+        self._restorer = DeltaRestorer(context, directory)
         tiles = range(plan.grid.tile_count if plan.sortie.number else 0)
         self._unknown_tiles = dict.fromkeys(tiles)
         self._origins: dict[int, Origin] = {}
-        """Of the unknown tiles that are next to be compared."""
+        self._due_tiles: dict[int, None] = {}
+        """Those of `_origins` that are next to be compared with the archives."""
+        self._compared_change_count = 0
         self._min_versions: dict[int, int] = {}
         """By tile, the version of this sortie from which it includes the held view."""
-        timers = RequestTimers(context.mesh, _MIN_TIMEOUT_S)
-        self._query_retries, self._miss_count = RetrySchedule(timers), 0
-        self._restorations = defaultdict[int, _Restoration](
-            lambda: _Restoration(RetrySchedule(timers))
-        )
-        """By shard."""
+        self._offered_logs: set[tuple[int, int, LogPosition]] = set()
+        """The shard, the epoch that has superseded the log, and its end."""
+        self._query_retries = RetrySchedule(RequestTimers(context.mesh, _MIN_TIMEOUT_S))
+        self._miss_count = 0
         self.deferred_tiles: set[int] = set()
         with suppress(sqlite3.Error):
             if tiles and checkpoint.file.is_built(plan.sortie.checkpoint_digest):
                 for record in filter(None, map(checkpoint.file.read_tile, tiles)):
                     self._queue_missing_deltas(record.origin)
+                    self._origins[record.origin.tile] = record.origin
                     del self._unknown_tiles[record.origin.tile]
 
     @property
     def is_idle(self) -> bool:
-        has_commands = any(item.commands for item in self._restorations.values())
-        return not (self._unknown_tiles or has_commands or self._checkpoint.missing_tiles)
+        has_deltas = self._restorer.pending_counts or self._due_tiles
+        return not (has_deltas or self.count_missing_tiles() or self._copier.is_copying)
 
     def count_missing_tiles(self) -> int:
         """Return how many tiles' logs this tablet cannot replay yet, for lack of their start."""
@@ -109,80 +102,72 @@ class Reconciler:
     def handle_origins(self, now: float, message: OriginList) -> None:
         origins = {item.tile: item for item in message.origins if item.tile in self._unknown_tiles}
         self._origins |= origins
+        self._due_tiles |= dict.fromkeys(origins)
         self._miss_count -= bool(origins)
         self._query_retries.record_reply(now)
 
     def handle_reply(self, now: float, reply: RestoreReply) -> None:
-        restoration = self._restorations.get(reply.shard)
-        if not (restoration and restoration.request and restoration.request.is_answered_by(reply)):
-            return
-        restoration.request = None
-        restoration.retries.record_reply(now)
-        for version in reply.versions:
-            tile = restoration.commands.popleft().tile
+        for tile, version in self._restorer.handle_reply(now, reply):
             if not version:
                 self._min_versions.pop(tile, None)
             elif tile in self._min_versions:
                 self._min_versions[tile] = max(version, self._min_versions[tile])
 
     def poll(self, now: float, has_spare_air_time: bool) -> None:
-        if has_spare_air_time or now >= compute_half_time(self._context.plan):
+        is_late = now >= compute_half_time(self._context.plan)
+        if has_spare_air_time or is_late:
+            self._copier.poll(now)
+        if not self._copier.is_copying and self._compared_change_count < self._copier.change_count:
+            self._compared_change_count = self._copier.change_count
+            self._due_tiles = dict.fromkeys(self._origins)
+        if is_late or (has_spare_air_time and not (self._copier.is_copying or self._due_tiles)):
             self._checkpoint.poll(now)
         with suppress(sqlite3.Error):  # The next call tries again.
-            for origin in list(islice(self._origins.values(), _TILES_PER_POLL)):
-                self._compare_tile(origin)
-                del self._origins[origin.tile], self._unknown_tiles[origin.tile]
-        if self._unknown_tiles and not self._origins and now >= self._query_retries.due_at:
+            for tile in list(islice(self._due_tiles, _TILES_PER_POLL)):
+                self._compare_tile(self._origins[tile])
+                del self._due_tiles[tile]
+                self._unknown_tiles.pop(tile, None)
+            self._queue_superseded_logs()
+        if self._unknown_tiles and not self._due_tiles and now >= self._query_retries.due_at:
             query = OriginQuery(tuple(islice(self._unknown_tiles, MAX_QUERY_TILE_COUNT)))
             peer = self._checkpoint.choose_peer(max(self._miss_count, 0))
             self._context.send_message(now, peer, query, TrafficClass.CONTROL, key="origins")
             self._query_retries.record_attempt(now, peer)
             self._miss_count += 1
-        for shard, restoration in self._restorations.items():
-            if restoration.commands and now >= restoration.retries.due_at:
-                self._send_restoration(now, shard, restoration)
+        self._restorer.poll(now)
 
     def _is_pending(self, tile: int) -> bool:
-        restoration = self._restorations.get(self._context.placement.tile_shards[tile])
-        commands = restoration.commands if restoration else ()
-        return tile in self._unknown_tiles or any(command.tile == tile for command in commands)
+        return tile in self._unknown_tiles or tile in self._restorer.pending_counts
 
     def _compare_tile(self, origin: Origin) -> None:
-        tile, (own, digests) = origin.tile, self._history.rebuild_tile(origin.tile)
-        if own.origin == origin and not self._checkpoint.file.read_record(tile):
-            self._checkpoint.file.write_tile(own)
-            self._checkpoint.file.sync()
+        tile, sortie = origin.tile, self._context.plan.sortie.number
+        own, digests = self._history.rebuild_tile(tile, sortie)
+        if own.origin == origin:
+            self._checkpoint.add_tile(own)
         self._checkpoint.request_tiles([tile])
         is_restorable, held = self._queue_missing_deltas(origin), self._views.get_name(tile)
         if held and (_includes_view(origin, held) or (is_restorable and held.digest in digests)):
-            self._min_versions[tile] = 0
+            self._min_versions.setdefault(tile, 0)
 
     def _queue_missing_deltas(self, origin: Origin) -> bool:
         """Return whether the tile will then include all that this tablet has archived of it."""
         deltas = self._history.list_missing_deltas(origin)
-        self._restorations[self._context.placement.tile_shards[origin.tile]].commands += (
-            deltas or ()
-        )
+        self._restorer.add_deltas(deltas or ())
         return deltas is not None
 
-    def _send_restoration(self, now: float, shard: int, restoration: _Restoration) -> None:
-        route, context = self._directory.get_route(shard), self._context
-        if (epoch := get_epoch(route.min_index or 0)) < context.plan.sortie.first_epoch:
-            return  # No leader has reported yet.
-        if restoration.request is None or restoration.request.epoch != epoch:
-            commands, size_bytes = list[Restored](), 0
-            for command in islice(restoration.commands, MAX_RESTORE_COUNT):
-                if size_bytes >= RESTORE_BATCH_BYTES or any(
-                    other.delta_id == command.delta_id for other in commands
-                ):
-                    break
-                commands.append(command)
-                size_bytes += command.payload_bytes
-            request_id = context.platform.random.getrandbits(32)
-            restoration.request = RestoreRequest(shard, request_id, epoch, (), tuple(commands))
-        request, key = restoration.request, ("reconcile", shard)
-        context.send_message(now, route.target, request, TrafficClass.DELTA, key=key)
-        restoration.retries.record_attempt(now, route.target)
+    def _queue_superseded_logs(self) -> None:
+        sortie = self._context.plan.sortie
+        for shard, tree in self._history.open_archive(sortie.number).trees.items():
+            is_known = 0 <= shard < len(self._context.placement.members)
+            if not is_known or (epoch := self._restorer.get_epoch(shard)) <= sortie.first_epoch:
+                continue
+            for end in tree.list_committed_ends():
+                source_epoch, key = get_term_epoch(end.term), (shard, epoch, end)
+                if source_epoch < epoch and key not in self._offered_logs:
+                    if (deltas := self._history.list_log_deltas(shard, end)) is None:
+                        continue
+                    self._restorer.add_deltas(deltas, source_epoch)
+                    self._offered_logs.add(key)
 
 
 def _includes_view(origin: Origin, view: ViewId) -> bool:

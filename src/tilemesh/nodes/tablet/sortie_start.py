@@ -18,7 +18,7 @@ from tilemesh.replication.witness import initialize_witness
 def build_checkpoint(disk: Disk, plan: MissionPlan) -> list[RebuiltTile]:
     """Return, by tile, what this tablet's archives give before the sortie of `plan`."""
     history = SiteHistory(disk.open_file, plan, SceneModel(plan.merge_rule))
-    return list(map(history.rebuild_tile, range(plan.grid.tile_count)))
+    return [history.rebuild_tile(tile, plan.sortie.number) for tile in range(plan.grid.tile_count)]
 
 
 def prepare_tablet(

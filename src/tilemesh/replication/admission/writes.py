@@ -365,9 +365,10 @@ class WriteServer:
         self, now: float, client: int, delta: Submit | OutcomeQuery, outcome: OutcomeRecord
     ) -> None:
         """Every in-sync member has confirmed the entry, and reported its floor in that reply."""
-        is_safe = self.check_spread(now) or self._archive_server.has_entry(outcome.index)
-        is_safe &= not self._archive_server.awaits_archive(now, outcome.index)
-        status = Status.APPLIED if is_safe else Status.WITHHELD
+        status = Status.WITHHELD
+        if self.check_spread(now) or self._archive_server.has_entry(outcome.index):
+            awaits_archive = self._archive_server.awaits_archive(outcome.index)
+            status = Status.UNARCHIVED if awaits_archive else Status.APPLIED
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
         version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.
         self._send_outcome(client, delta, status, version)
@@ -376,7 +377,7 @@ class WriteServer:
         self, client: int, delta: Submit | OutcomeQuery, status: Status, version: int | None = None
     ) -> None:
         version = self._versions[delta.tile] if version is None else version
-        is_final = status not in (Status.BUSY, Status.UNKNOWN, Status.WITHHELD)
+        is_final = not (status in (Status.BUSY, Status.UNKNOWN) or status.is_withheld)
         self._context.send_message(
             client, Outcome(delta.delta_id, status, version), key=(delta.delta_id, is_final)
         )

@@ -20,7 +20,7 @@ def compute_closing_time(plan: MissionPlan) -> float:
 
 
 def compute_half_time(plan: MissionPlan) -> float:
-    """Return the mission time from which an acknowledgement waits for the archive."""
+    """Return the mission time from which the tablets no longer wait for spare air time."""
     return plan.sortie.start_s + (plan.radio_time_s or math.inf) / 2
 
 

@@ -5,7 +5,7 @@ where a leader has replaced uncommitted entries, and where a recovery has shorte
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tilemesh.protocol.messages import Submit
@@ -68,12 +68,40 @@ class LogTree:
         """Return every branch whole, the current log first."""
         return [
             ArchivedLog(
-                [self._nodes[position][1] for position in self._iterate_backwards(leaf)][::-1],
-                self.find_committed_end(leaf).index,
-                self.is_final(leaf),
+                self.list_entries(leaf), self.find_committed_end(leaf).index, self.is_final(leaf)
             )
             for leaf in sorted(self._leaves, reverse=True)
         ]
+
+    def list_committed_ends(self) -> list[LogPosition]:
+        """Return the end of each committed log, the latest first. Only a recovery adds one."""
+        ends = sorted(set(map(self.find_committed_end, self._leaves)), reverse=True)
+        return [
+            end
+            for index, end in enumerate(ends)
+            if all(self._find_ancestor(later, end.index) != end for later in ends[:index])
+        ]
+
+    def list_entries(self, end: LogPosition) -> list[Entry[Submit]]:
+        return [self._nodes[position][1] for position in self._iterate_backwards(end)][::-1]
+
+    def list_term_ends(self) -> list[LogPosition]:
+        """Return the last position of each term. They determine the positions of the tree."""
+        return list({position.term: position for position in sorted(self._nodes)}.values())
+
+    def list_missing_segments(self, shard: int, term_ends: Iterable[LogPosition]) -> list[Segment]:
+        """Return, for each branch, all that a tree with `term_ends` lacks.
+
+        A segment without entries still says what is committed, and whether the log is final.
+        """
+        indices, segments = {end.term: end.index for end in term_ends}, []
+        for leaf in sorted(self._leaves, reverse=True):
+            positions = self._iterate_backwards(leaf)
+            start = next((p for p in positions if p.index <= indices.get(p.term, 0)), LOG_START)
+            entries = tuple(self.list_entries(leaf)[start.index :])
+            commit_index = self.find_committed_end(leaf).index
+            segments.append(Segment(shard, start, entries, commit_index, self.is_final(leaf)))
+        return segments
 
     def _link_segment(self, segment: Segment) -> list[Segment]:
         """Return the orphans that follow one of its entries."""

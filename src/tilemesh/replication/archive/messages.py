@@ -48,6 +48,8 @@ class ArchiveRequest(Message, frozen=True, tag=180):
     committed_end: LogPosition
     """The last of those entries that it knows to be committed."""
     has_priority: bool
+    can_store: bool = True
+    """False while the sender's file fails, so that no acknowledgement waits for it."""
 
 
 class ArchiveReply(Message, frozen=True, tag=181):

@@ -11,7 +11,6 @@ from tilemesh.replication.archive.deadline import (
     COPY_COUNT,
     compute_backlog_limit,
     compute_closing_time,
-    compute_half_time,
 )
 from tilemesh.replication.archive.messages import (
     LOG_START,
@@ -36,7 +35,9 @@ class ArchiveServer:
     def __init__(self, context: ReplicaContext, log: ShardLog, group: Group) -> None:
         self._context, self._log, self._group = context, log, group
         self._archived_ends: dict[int, LogPosition] = {}
-        """By tablet, as of its last request. It falls if the tablet has lost its disk."""
+        """By tablet, what it has synced and knows to be committed. A lost disk lowers that."""
+        self._failing_ids: set[int] = set()
+        """The tablets that cannot write their archives."""
 
     @property
     def nbytes(self) -> int:
@@ -55,15 +56,17 @@ class ArchiveServer:
         """Return whether a tablet has synced this log up to `index`."""
         return any(index <= end_index for end_index in self._get_archived_indices().values())
 
-    def awaits_archive(self, now: float, index: int) -> bool:
-        """Return whether an outage of the tablets could outlast the radios, and lose the entry."""
-        return now >= compute_half_time(self._context.plan) and index > self._find_archived_index()
+    def awaits_archive(self, index: int) -> bool:
+        """Return whether the entry would end with the radios, if the tablets were cut off now."""
+        return self._context.plan.radio_time_s is not None and index > self._find_archived_index()
 
     def handle_request(self, now: float, tablet_id: int, request: ArchiveRequest) -> None:
-        """A replica without a leader also sends uncommitted entries: some may be acknowledged."""
+        """A replica without a leader also sends uncommitted entries: readers may have seen some."""
         log, group, previous = self._log, self._group, self._find_common_position(request)
-        if previous is not None:
-            self._archived_ends[tablet_id] = previous
+        self._archived_ends[tablet_id] = request.committed_end
+        self._failing_ids.discard(tablet_id)
+        if not request.can_store:
+            self._failing_ids.add(tablet_id)
         is_connected = group.is_connected(now)
         last_index = log.commit_index if is_connected else log.last_index
         segment = Segment(log.group, LOG_START, (), 0)
@@ -83,7 +86,7 @@ class ArchiveServer:
         self._send_reply(tablet_id, request, reply)
 
     def _get_archived_indices(self) -> dict[int, int]:
-        """By tablet. An end counts as 0 once a later leader has replaced its uncommitted entry."""
+        """By tablet. An end counts as 0 if a recovery has superseded its entry."""
         ends = self._archived_ends.items()
         return {tablet_id: end.index if self._has_position(end) else 0 for tablet_id, end in ends}
 
@@ -94,7 +97,9 @@ class ArchiveServer:
     def _find_archived_index(self) -> int:
         """Prefer the tablets in contact. If none is, the backlog grows until the writes stop."""
         indices, get_cost = self._get_archived_indices(), self._context.mesh.estimate_cost
-        connected = sorted((i for n, i in indices.items() if get_cost(n) < math.inf), reverse=True)
+        tablet_ids = set(self._context.plan.tablet_ids) - self._failing_ids
+        connected = [indices.get(n, 0) for n in tablet_ids if get_cost(n) < math.inf]
+        connected.sort(reverse=True)
         return min(connected[:COPY_COUNT], default=max(indices.values(), default=0))
 
     def _find_common_position(self, request: ArchiveRequest) -> LogPosition | None:

@@ -8,8 +8,6 @@ import math
 from collections.abc import Iterable
 from typing import Final
 
-import msgspec
-
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.requests import RequestTimers, RetrySchedule
@@ -20,14 +18,14 @@ from tilemesh.replication.checkpoint.records import (
     CheckpointMessage,
     Chunk,
     ChunkRequest,
-    OriginList,
     OriginQuery,
+    TileCheckpoint,
 )
 from tilemesh.replication.checkpoint.store import MAX_RECORD_BYTES, CheckpointFile
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.wire import encode_message
 
-_CHUNK_BYTES: Final = 1500
+_TYPICAL_RECORD_BYTES: Final = 11_000
 _MIN_TIMEOUT_S: Final = 3.0
 _READ_OPERATIONS_PER_BYTE: Final = 2
 _INFLATE_OPERATIONS_PER_BYTE: Final = 6
@@ -59,6 +57,16 @@ class CheckpointCopy:
             self.missing_tiles |= dict.fromkeys(t for t in tiles if not self._read_record(t))
         return self.missing_tiles.keys().isdisjoint(tiles)
 
+    def add_tile(self, checkpoint: TileCheckpoint) -> None:
+        """Store a record that this node has rebuilt, which ends any transfer of it."""
+        tile = checkpoint.origin.tile
+        if not self._read_record(tile):
+            self.file.write_tile(checkpoint)
+            self.file.sync()
+        if tile == next(iter(self.missing_tiles), None):
+            self._buffer = bytearray()
+        self.missing_tiles.pop(tile, None)
+
     def load_state(self, tile: int) -> TileState | None:
         """Return None for an unmapped tile. Call `request_tiles` first."""
         if not self._plan.sortie.number:
@@ -79,10 +87,13 @@ class CheckpointCopy:
     def handle_message(self, now: float, source: int, message: CheckpointMessage) -> None:
         match message:
             case OriginQuery(tiles):
-                self._send_message(now, source, self._list_origins(tiles), TrafficClass.CATCH_UP)
-            case ChunkRequest(tile, offset):
-                record = self._read_record(tile)
-                chunk = Chunk(tile, offset, len(record), record[offset : offset + _CHUNK_BYTES])
+                reply = self.file.list_origins(tiles)
+                read_bytes = _TYPICAL_RECORD_BYTES * len(reply.origins)
+                self._charge_operations(_READ_OPERATIONS_PER_BYTE * read_bytes)
+                self._send_message(now, source, reply, TrafficClass.CATCH_UP)
+            case ChunkRequest():
+                chunk = self.file.read_chunk(message)
+                self._charge_operations(_READ_OPERATIONS_PER_BYTE * chunk.record_bytes)
                 is_urgent = source in self._plan.replica_ids
                 traffic_class = TrafficClass.CATCH_UP if is_urgent else TrafficClass.BACKLOG
                 self._send_message(now, source, chunk, traffic_class)
@@ -97,17 +108,6 @@ class CheckpointCopy:
             request = ChunkRequest(next(iter(self.missing_tiles)), len(self._buffer))
             self._send_message(now, self._peer, request, TrafficClass.CONTROL)
             self._retries.record_attempt(now, self._peer)
-
-    def _list_origins(self, tiles: Iterable[int]) -> OriginList:
-        origins, size_bytes = [], 0
-        for checkpoint in filter(None, map(self.file.read_tile, tiles)):
-            self._charge_operations(_READ_OPERATIONS_PER_BYTE * len(checkpoint.snapshot))
-            origins.append(checkpoint.origin)
-            if (
-                size_bytes := size_bytes + len(msgspec.msgpack.encode(origins[-1]))
-            ) >= _CHUNK_BYTES:
-                break
-        return OriginList(tuple(origins))
 
     def _handle_chunk(self, now: float, source: int, chunk: Chunk) -> None:
         if (chunk.tile, chunk.offset) != (next(iter(self.missing_tiles), None), len(self._buffer)):

@@ -1,8 +1,12 @@
-"""Replays a tablet's archives of earlier sorties, each from that sortie's checkpoint."""
+"""Replays a tablet's archives, each from the checkpoint of its sortie.
 
-import functools
+Only committed entries count: an acknowledgement waits until a tablet knows that its entry is. So
+a checkpoint is a state of a log that no leader replaces, and only a recovery can branch that log.
+"""
+
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from itertools import takewhile
 from typing import Final, NamedTuple
 
 from msgspec.structs import replace
@@ -10,13 +14,15 @@ from msgspec.structs import replace
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.hardware import FileOpener
-from tilemesh.protocol.messages import Restored, Submit
+from tilemesh.protocol.messages import DeltaId, Restored, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.archive.messages import LogPosition, Segment
 from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.records import Origin, Prefix, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.raft.epochs import get_term_epoch
+from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.restore.tile_replay import TileReplay
 from tilemesh.replication.storage.tile_records import create_snapshot
 
@@ -48,23 +54,41 @@ class _Step(NamedTuple):
 
 
 class SiteHistory:
-    """Covers the sorties before that of `plan`. Methods raise `sqlite3.Error` if a file fails.
-
-    An archive's uncommitted entries count, as in a recovery: they may have been acknowledged.
-    """
+    """Covers the sorties up to that of `plan`. Methods raise `sqlite3.Error` if a file fails."""
 
     def __init__(self, open_file: FileOpener, plan: MissionPlan, model: SceneModel) -> None:
         self._open_file, self._plan, self._model = open_file, plan, model
-        self._get_logs = functools.cache(self._read_logs)
+        self._archives: dict[int, Archive] = {}
+        self._logs: dict[int, dict[int, list[_TileLog]]] = {}
+        """By earlier sortie and tile, the committed logs, the latest first."""
 
-    def rebuild_tile(self, tile: int) -> RebuiltTile:
-        """Continue from the latest sortie whose start this tablet knows."""
-        for sortie in reversed(range(self._plan.sortie.number)):
+    def open_archive(self, sortie: int) -> Archive:
+        """Return the one object that may write the sortie's file."""
+        if sortie not in self._archives:
+            self._archives[sortie] = Archive(self._open_file, self._plan.mission_id, sortie)
+        return self._archives[sortie]
+
+    def open_checkpoint(self, sortie: int) -> CheckpointFile:
+        plan = self._plan
+        return CheckpointFile(self._open_file, plan.mission_id, sortie, plan.grid.tile_count)
+
+    def add_segment(self, sortie: int, segment: Segment) -> bool:
+        """Return whether the segment was new."""
+        archive = self.open_archive(sortie)
+        if archive.trees[segment.shard].has_segment(segment):
+            return False
+        archive.add_segment(segment)
+        self._logs.pop(sortie, None)
+        return True
+
+    def rebuild_tile(self, tile: int, next_sortie: int) -> RebuiltTile:
+        """Continue from the latest sortie before `next_sortie` whose start this tablet knows."""
+        for sortie in reversed(range(next_sortie)):
             if (checkpoint := self._read_start(sortie, tile)) is None:
                 continue
-            earlier = checkpoint.origin
+            earlier, logs = checkpoint.origin, self._get_logs(sortie, tile)
             digests, restored_ids, step = {earlier.digest}, list(earlier.restored_ids), None
-            for step in self._replay_sortie(sortie, checkpoint):
+            for step in self._replay_log(logs[0], checkpoint) if logs else ():
                 digests.add(step.state.digest)
                 if step.is_from_earlier_sortie:
                     restored_ids.append(step.submit.delta_id)
@@ -78,43 +102,71 @@ class SiteHistory:
         return RebuiltTile(TileCheckpoint(Origin(tile)), set())
 
     def list_missing_deltas(self, origin: Origin) -> list[Restored] | None:
-        """Return the archived deltas that `origin` lacks; None if it may be of another branch.
+        """Return the earlier sorties' deltas that `origin` lacks; None if that is unknown.
 
-        A sortie that `origin` has skipped may have restored what `origin` has from elsewhere, so
-        only its own deltas count.
+        It is unknown while `origin` is on a branch of a log that this tablet lacks. A sortie that
+        `origin` has skipped may have restored what `origin` has from elsewhere, so only its own
+        deltas count.
         """
         if origin.prefixes is None:
             return None
-        deltas, included_ids = [], set(origin.restored_ids)
+        deltas, included_ids = list[Restored](), set(origin.restored_ids)
         prefixes = {prefix.sortie: prefix for prefix in origin.prefixes}
         for sortie in range(self._plan.sortie.number):
-            log, prefix = self._get_logs(sortie).get(origin.tile), prefixes.get(sortie)
-            included_count = prefix.command_count if prefix else 0
-            if not log or all(s.delta_id in included_ids for _, s in log.commands[included_count:]):
+            logs, prefix = self._get_logs(sortie, origin.tile), prefixes.get(sortie)
+            included_count = prefix.command_count if prefix and len(logs) == 1 else 0
+            later_ids = {s.delta_id for log in logs for _, s in log.commands[included_count:]}
+            if later_ids <= included_ids or not (start := self._read_start(sortie, origin.tile)):
                 continue
-            checkpoint, is_same_branch = self._read_start(sortie, origin.tile), prefix is None
-            for step in self._replay_sortie(sortie, checkpoint) if checkpoint else ():
-                if prefix and step.command_count <= included_count:
-                    is_same_branch = step.state.digest == prefix.digest
-                elif not is_same_branch:
+            if prefix:
+                if (prefix_ids := self._find_prefix_ids(logs, start, prefix)) is None:
                     return None
-                elif step.submit.delta_id not in included_ids and (
-                    prefix or not step.is_from_earlier_sortie
-                ):
+                included_ids |= prefix_ids
+            for step in self._replay_logs(logs, start):
+                delta_id = step.submit.delta_id
+                if delta_id not in included_ids and (prefix or not step.is_from_earlier_sortie):
                     deltas.append(step.replay.attach_base(step.submit))
+                    included_ids.add(delta_id)
+        return deltas
+
+    def list_log_deltas(self, shard: int, end: LogPosition) -> list[Restored] | None:
+        """Return what the present sortie's log applied up to `end`; None without its start."""
+        sortie, deltas = self._plan.sortie.number, list[Restored]()
+        entries = self.open_archive(sortie).trees[shard].list_entries(end)
+        for tile, log in _split_log(entries).items():
+            if (start := self._read_start(sortie, tile)) is None:
+                return None
+            deltas += (s.replay.attach_base(s.submit) for s in self._replay_log(log, start))
         return deltas
 
     def _read_start(self, sortie: int, tile: int) -> TileCheckpoint | None:
         if not sortie:
             return TileCheckpoint(Origin(tile))
-        plan = self._plan
-        file = CheckpointFile(self._open_file, plan.mission_id, sortie, plan.grid.tile_count)
-        return file.read_tile(tile)
+        return self.open_checkpoint(sortie).read_tile(tile)
 
-    def _replay_sortie(self, sortie: int, start: TileCheckpoint) -> Iterator[_Step]:
-        tile = start.origin.tile
-        if (log := self._get_logs(sortie).get(tile)) is None:
+    def _find_prefix_ids(
+        self, logs: Sequence[_TileLog], start: TileCheckpoint, prefix: Prefix
+    ) -> set[DeltaId] | None:
+        """Return the deltas that `prefix` has applied, if it is of one of `logs`."""
+        for log in logs:
+            steps = self._replay_log(log, start)
+            included = list(takewhile(lambda s: s.command_count <= prefix.command_count, steps))
+            if included and included[-1].state.digest == prefix.digest:
+                return {step.submit.delta_id for step in included}
+        return None
+
+    def _replay_logs(self, logs: Sequence[_TileLog], start: TileCheckpoint) -> Iterator[_Step]:
+        """Skip what a later log has decided: it has logged the refusal of a withdrawn delta."""
+        decided_ids = set[DeltaId]()
+        for log in logs:
+            steps = self._replay_log(log, start)
+            yield from (step for step in steps if step.submit.delta_id not in decided_ids)
+            decided_ids.update(submit.delta_id for _, submit in log.commands)
+
+    def _replay_log(self, log: _TileLog, start: TileCheckpoint) -> Iterator[_Step]:
+        if not log.commands:
             return
+        tile = start.origin.tile
         replay = TileReplay(self._model, self._plan.max_base_age, {0, *log.epochs})
         replay.load_checkpoint(log.epochs[0], start.load_state())
         for command_count, (epoch, submit) in enumerate(log.commands, 1):
@@ -124,13 +176,22 @@ class SiteHistory:
                 is_earlier = get_epoch(submit.base_version) < log.epochs[0]
                 yield _Step(submit, replay, version, state, command_count, is_earlier)
 
-    def _read_logs(self, sortie: int) -> dict[int, _TileLog]:
-        logs: dict[int, _TileLog] = {}
-        for tree in Archive(self._open_file, self._plan.mission_id, sortie).trees.values():
-            entries, commands = tree.list_logs()[0].entries, defaultdict(list)
-            for entry in entries:
-                if entry.command:
-                    commands[entry.command.tile].append((get_term_epoch(entry.term), entry.command))
-            epochs = sorted({get_term_epoch(entry.term) for entry in entries})
-            logs |= {tile: _TileLog(epochs, items) for tile, items in commands.items()}
-        return logs
+    def _get_logs(self, sortie: int, tile: int) -> list[_TileLog]:
+        if sortie not in self._logs:
+            logs = {}
+            for tree in self.open_archive(sortie).trees.values():
+                branches = [_split_log(tree.list_entries(e)) for e in tree.list_committed_ends()]
+                for other in set[int]().union(*branches):
+                    logs[other] = [branch.get(other, _TileLog([], [])) for branch in branches]
+            self._logs[sortie] = logs
+        return self._logs[sortie].get(tile, [])
+
+
+def _split_log(entries: Sequence[Entry[Submit]]) -> dict[int, _TileLog]:
+    """Return the log of each tile that has commands in a shard's `entries`."""
+    commands = defaultdict(list)
+    for entry in entries:
+        if entry.command:
+            commands[entry.command.tile].append((get_term_epoch(entry.term), entry.command))
+    epochs = sorted({get_term_epoch(entry.term) for entry in entries})
+    return {tile: _TileLog(epochs, items) for tile, items in commands.items()}

@@ -8,16 +8,18 @@ Numbers have 4 bytes and are little-endian. A damaged record counts as missing.
 
 import struct
 import zlib
+from collections.abc import Iterable
 from typing import Final
 
 import msgspec
 
 from tilemesh.protocol.hardware import FileOpener
-from tilemesh.replication.checkpoint.records import TileCheckpoint
+from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest, OriginList, TileCheckpoint
 
 _WORD: Final = struct.Struct("<I")
 _SLOT: Final = struct.Struct("<II")
 MAX_RECORD_BYTES: Final = 2**17
+_CHUNK_BYTES: Final = 1500
 _DECODER: Final = msgspec.msgpack.Decoder(TileCheckpoint)
 
 
@@ -42,6 +44,20 @@ class CheckpointFile:
         offset, size = _SLOT.unpack(slot.ljust(_SLOT.size, b"\0"))
         record = self._file.read(offset, min(size, MAX_RECORD_BYTES))
         return record if self._is_intact(tile, record) else b""
+
+    def read_chunk(self, request: ChunkRequest) -> Chunk:
+        record, offset = self.read_record(request.tile), request.offset
+        return Chunk(request.tile, offset, len(record), record[offset : offset + _CHUNK_BYTES])
+
+    def list_origins(self, tiles: Iterable[int]) -> OriginList:
+        """Return as many as fit in a chunk, of the first of `tiles` that this file has."""
+        origins, size_bytes = [], 0
+        for checkpoint in filter(None, map(self.read_tile, tiles)):
+            origins.append(checkpoint.origin)
+            size_bytes += len(msgspec.msgpack.encode(checkpoint.origin))
+            if size_bytes >= _CHUNK_BYTES:
+                break
+        return OriginList(tuple(origins))
 
     def write_tile(self, checkpoint: TileCheckpoint) -> None:
         data, tile = msgspec.msgpack.encode(checkpoint), checkpoint.origin.tile

@@ -18,6 +18,7 @@ from tilemesh.runtime.disk import copy_database, list_node_files
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.shutdowns import find_landing_entrance
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
+from tilemesh.runtime.lost_logs import LostLogWriter
 from tilemesh.runtime.lost_maps import save_lost_map
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.records import CollisionRecord, FaultRecord, ShutdownRecord
@@ -73,6 +74,7 @@ class FaultInjector:
         self._pause_indices: dict[int, int] = {}
         self._actions: list[tuple[float, int, Callable[[], None]]] = []
         self._sequence = count()
+        self._lost_logs = LostLogWriter(mission.directory, mission.plan)
         start_s, stop_s = mission.start_s, mission.world.launch.next_start_s
         self._events = [
             e for e in list_fault_events(mission.scenario) if start_s <= e.fault.at_s < stop_s
@@ -193,6 +195,8 @@ class FaultInjector:
             self.shutdowns.append(ShutdownRecord(name, t, entrance))
             directory = mission.directory.get_node_directory(name)
             if entrance is None and directory.exists():
+                if mission.get_database_path(node_id).exists():
+                    self._lost_logs.save_logs(name)
                 _remove_directory(directory)
 
     def _begin_fault(self, index: int) -> None:
