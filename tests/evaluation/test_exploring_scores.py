@@ -77,7 +77,7 @@ def test_swarm_that_stays_at_the_entrance_has_explored_nothing_else(tmp_path):
     assert 0.2 < measure_pose_error(world, truth.visibility.frames, nodes).p50 < 1
     causes = " ".join(list_flight_causes(world, run, run.read_run(), nodes, scores.explored_s))
     assert "batteries of 3 of 5 scouts" in causes
-    assert "1 of 5 scouts were lost, on floors [0]" in causes
+    assert "1 of 5 scouts were destroyed, on floors [0]" in causes
 
 
 def test_planned_exploration_ends_with_the_scouts():

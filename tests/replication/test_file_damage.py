@@ -27,7 +27,7 @@ from testbed.replication.log_gaps import recover_lone_log
 from tilemesh.replication.storage import failures, store
 from tilemesh.replication.storage.disk_opener import DiskOpener
 from tilemesh.replication.storage.owner import ForeignDataError, Owner, check_owner, write_owner
-from tilemesh.replication.storage.records import RecordTable
+from tilemesh.replication.storage.records import RecordTable, TaggedConnection, create_tag
 from tilemesh.runtime.disk import get_redo_path
 
 
@@ -122,6 +122,43 @@ def test_flipped_bits_in_the_first_page_and_a_hole_in_the_redo_log_cost_no_entry
     image[offset] ^= 0x41
     _, entries = start_isolated(tmp_path / "node.sqlite", image, zero_pages(redo_image, PAGE_BYTES))
     assert entries == read_expected_entries()
+
+
+@pytest.mark.parametrize("offset", [0, 2 * PAGE_BYTES])
+def test_upgraded_database_without_its_first_page_fills_a_hole_in_the_redo_log(tmp_path, offset):
+    earlier, path = open_image(create_image()), tmp_path / "node.sqlite"
+    earlier.execute("DROP TABLE checkpoint")
+    RecordTable("log_parity", "shard", "stripe", bytes).create(earlier)
+    store.FORMAT._replace(version=6).write_version(earlier)
+    earlier.commit()
+    RecordTable("overrides", "shard", "slot", bytes).create(earlier)
+    earlier.execute("DROP TABLE markers")
+    earlier.execute("DROP TABLE owner")
+    earlier.commit()
+    path.write_bytes(earlier.serialize())
+    with closing(FileDisk(path, None, use_fsync=False)) as disk:
+        list(DiskOpener(disk, 1, create_plan(), 0, Counter()).run_steps())
+        default_offset = find_page_offset(open_image(create_image()), "checkpoint")
+        assert find_page_offset(disk.database, "checkpoint") != default_offset
+    image = zero_pages(path.read_bytes(), 0)
+    redo_image = zero_pages(get_redo_path(path).read_bytes(), offset)
+    _, entries = start_isolated(tmp_path / "copy.sqlite", image, redo_image)
+    assert entries == read_expected_entries()
+
+
+@pytest.mark.parametrize("is_first_page_zeroed", [False, True])
+def test_rows_of_another_mission_do_not_pass_for_log_entries(tmp_path, is_first_page_zeroed):
+    """A file system can expose a block of a deleted file after a power cut."""
+    database = sqlite3.connect(":memory:", factory=TaggedConnection)
+    database.deserialize(create_image())
+    database.tag = create_tag(Owner("another", "replica-1").encode_identity())
+    for index in range(150, 170):
+        store.LOG.write(database, 0, index, store.StoredEntry(1, None))
+    database.commit()
+    image, redo_image = database.serialize(), create_images()[1]
+    if is_first_page_zeroed:
+        image, redo_image = zero_pages(image, 0), zero_pages(redo_image, PAGE_BYTES)
+    assert start_isolated(tmp_path / "node.sqlite", image, redo_image)[1] == read_expected_entries()
 
 
 def test_database_from_before_a_truncation_fills_no_hole_in_the_redo_log(tmp_path):

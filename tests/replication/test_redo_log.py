@@ -178,12 +178,12 @@ def test_damage_to_both_files_never_mixes_two_histories(seed):
 
 def is_within_transaction(terms, disk):
     """A rebuild may end before the last frame of a transaction."""
-    state, redo_file = {}, get_redo_writer(disk.database).redo_file
+    state, redo_file, tag = {}, get_redo_writer(disk.database).redo_file, disk.database.tag
     for change in (frame.change for frame in redo_file.scan_frames()):
         if change.record is None:
             state = {index: term for index, term in state.items() if index < change.item}
         else:
-            state[change.item] = msgspec.msgpack.decode(change.record[4:])[0]
+            state[change.item] = msgspec.msgpack.decode(change.record[4:].removesuffix(tag))[0]
         if terms.items() <= state.items():
             return True
     return False

@@ -155,6 +155,8 @@ def test_newer_annotation_format_is_refused(run_directory, client):
         ('"floor": 2, "position": [5, 5, 0]', 400),
         ('"floor": -1, "position": [5, 5, 0]', 400),
         ('"floor": 0, "position": [500, 5, 0]', 400),
+        ('"floor": 0, "position": [5, 5, 500]', 400),
+        ('"floor": 0, "position": [5, 5, -20]', 400),
         ('"floor": 0, "position": [5, 5, NaN]', 422),
         ('"floor": 0, "position": [5, 5, 0], "text": "\\ud800"', 422),
         ('"floor": 0, "position": [5, 5, 0], "text": "\\u0000"', 422),

@@ -61,10 +61,19 @@ Syncing only the redo log would save an fsync. It was rejected, since the newest
   and all its deletions. I first planned to scan the raw pages instead. That finds deleted entries too, because the list of free pages starts on the lost page.
 - **The annotations** have no redo log. They read the leaf pages behind a damaged root with a parser of 60 lines, where they had parsed the text of `integrity_check`.
 
-**What stays.** Damage to the same entry in both files. A hole in the redo log together with damage to the checkpoint, or to the first page of a database that was upgraded
-from an earlier release, whose tables begin on other pages. A database of an earlier release has no redo log until its first start, and gives only the rows that SQLite can reach.
+**What stays.** Damage to the same entry in both files. A hole in the redo log together with damage to the checkpoint. A database of an earlier release has no redo log until its first start, and gives only the rows that SQLite can reach.
 
-The rows' checksums still omit the owner, so a page from another node's database passes them. Every reader would have to know the owner before its first row, also where both owner records are
-damaged, and upgraded databases would keep their old checksums. Untried: compare each log row with its redo frame at the start, which needs no new format.
+## The owner in each row, and an upgraded database's first page
+
+A page of another node's or mission's database passed the rows' checksums. A file system can expose such a block after a power cut.
+
+| Option | Result |
+|---|---|
+| The owner as the checksum's seed | Every reader would have to know the owner before its first row, also where both owner records are damaged |
+| Compare each row with its redo frame at the start | Covers neither tiles nor outcomes, nor damage in flight |
+| **A tag of 8 bytes after the value** | The checksum stays as documented, and covers the tag. Only the replica compares it, so replay and audit need no owner. Rows of earlier releases have none, and pass |
+
+An upgraded database has its checkpoint on another page than a new one, so the forged first page did not lead to it. The rewrite that follows each upgrade now stores the root pages at both ends of the
+redo log, and the salvage tries them after the default ones.
 
 **Tests.** `tests/replication/test_redo_log.py`, `test_file_damage.py` and `test_disk_repair.py`.

@@ -94,13 +94,15 @@ class TabletMap:
             raise ValueError(f"floor must be from 0 to {len(self.floors) - 1}, got {index}")
         return self.floors[index]
 
-    def check_position(self, x_m: float, y_m: float) -> None:
-        for axis, value in enumerate((x_m, y_m)):
-            low = self.grid.origin[axis]
-            high = low + self.grid.shape[axis] * self.grid.tile_size_m[axis]
+    def check_position(self, *position_m: float) -> None:
+        """Raise `ValueError` unless x, y and any z lie within the grid, or z a tile above or below."""
+        for axis, value in enumerate(position_m):
+            size_m, margin = self.grid.tile_size_m[axis], int(axis == 2)
+            low = self.grid.origin[axis] - margin * size_m
+            high = low + (self.grid.shape[axis] + 2 * margin) * size_m
             if not low <= value < high:
                 raise ValueError(
-                    f"{'xy'[axis]} = {value:g} m is outside the map ({low:g} to {high:g} m)"
+                    f"{'xyz'[axis]} = {value:g} m is outside the map ({low:g} to {high:g} m)"
                 )
 
     def read_georeference(self) -> Georeference | None:

@@ -83,7 +83,7 @@ def find_bottleneck(
         return Bottleneck("replicas", f"The binding limit was the replicas: {wait[0]}.")
     if saturated:
         return _describe_resource(max(saturated, key=lambda r: uses[r].utilization), roofline)
-    if not _is_surface_missing(samples) or is_pose_error_large(report.pose_error_m):
+    if not _is_surface_missing(samples) or _is_surface_misplaced(report, samples):
         prefix = "" if busy_resources else f"{_NO_LIMIT} "
         return Bottleneck(None, f"{prefix}The map was inaccurate, not late.")
     if candidates := [
@@ -158,6 +158,13 @@ def _is_surface_missing(samples: Sequence[ScoreSample]) -> bool:
     """Return whether the last map that was not usable lacked data, rather than being wrong."""
     failures = next((sample.failures for sample in reversed(samples) if sample.failures), ())
     return any(f.measure in ("recall", "detail_recall", "free_recall", "path") for f in failures)
+
+
+def _is_surface_misplaced(report: Report, samples: Sequence[ScoreSample]) -> bool:
+    """Pose errors explain a low recall only if the surface that has arrived is wrong too."""
+    failures = next((sample.failures for sample in reversed(samples) if sample.failures), ())
+    is_imprecise = any(f.measure in ("precision", "detail_precision") for f in failures)
+    return is_imprecise and is_pose_error_large(report.pose_error_m)
 
 
 def _list_fault_causes(report: Report, until_s: float, plan: MissionPlan) -> Iterator[Bottleneck]:

@@ -1,13 +1,13 @@
-"""Finds why the scouts saw too little: batteries, lost scouts, or the end of the sensors."""
+"""Finds why the scouts saw too little: batteries, stopped scouts, or the end of the sensors."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import Final
 
 from tilemesh.evaluation.reports.diagnosis import list_down_nodes
 from tilemesh.evaluation.reports.node_series import NodeSeries
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.runtime.flight_log import read_legs
-from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.records import SHUTDOWN_TARGET, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
@@ -32,13 +32,13 @@ def list_flight_causes(
     sensor_end_s = min(run.end_s, world.scenario.duration_s)
     limit_s = world.scenario.swarm.flight_time_s
     reserve_s = max(_RESERVE_SHARE * (limit_s or 0), _MIN_RESERVE_S)
-    spent_count, flying_count, idle_count, lost_floors = 0, 0, 0, []
+    spent_count, flying_count, idle_count, down_floors = 0, 0, 0, {}
     for node_id, name in scouts.items():
         end_s = min(run.get_end_time(name), sensor_end_s)
         legs = [leg for leg in read_legs(world, directory, node_id, name) if leg.start_s <= end_s]
         *_, motion = world.flight_plan.flights[node_id], *legs
         if name in down_nodes:
-            lost_floors.append(plan.get_floor(motion.get_position(end_s)[2]))
+            down_floors[name] = plan.get_floor(motion.get_position(end_s)[2])
         elif motion.get_phase(end_s) <= FlightPhase.FLYING:
             flying_count += 1
         elif limit_s and limit_s - motion.get_flown_time(end_s) <= reserve_s:
@@ -64,12 +64,22 @@ def list_flight_causes(
             ),
         ]
         yield from (sentence for count, sentence in sorted(causes, reverse=True) if count)
-    yield from _describe_lost_scouts(lost_floors, len(scouts))
+    yield from _describe_down_scouts(run, down_floors, len(scouts))
 
 
-def _describe_lost_scouts(floors: Sequence[int], scout_count: int) -> Iterator[str]:
-    if floors:
-        yield f"{len(floors)} of {scout_count} scouts were lost, on floors {sorted(set(floors))}."
+def _describe_down_scouts(
+    run: RunRecord, floors: Mapping[str, int], scout_count: int
+) -> Iterator[str]:
+    """`floors` is by name. A *lost* scout is one without a pose, and is not counted here."""
+    events = dict.fromkeys(floors, "had stopped running")
+    for fault in sorted(run.list_faults_and_collisions(), key=lambda fault: -fault.at_s):
+        if fault.target == SHUTDOWN_TARGET:
+            events |= dict.fromkeys(fault.nodes, "had reached the end of swarm.radio_time_s")
+        elif fault.kind == "destroy":
+            events |= dict.fromkeys(fault.nodes, "were destroyed")
+    for event in sorted({events[name] for name in floors}):
+        indices = [floor for name, floor in floors.items() if events[name] == event]
+        yield f"{len(indices)} of {scout_count} scouts {event}, on floors {sorted(set(indices))}."
 
 
 def _list_sweep_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]) -> Iterator[str]:
@@ -85,8 +95,8 @@ def _list_sweep_causes(world: World, run: RunRecord, nodes: Sequence[NodeSeries]
             f"scouts ran out before they had swept their areas: swarm.flight_time_s is "
             f"{limit_s:g}, and the longest sweep takes {max(sweeps_s):.0f} s."
         )
-    lost_scouts = list_down_nodes(run, nodes) & scouts.keys()
-    yield from _describe_lost_scouts([scouts[name].floor for name in lost_scouts], len(scouts))
+    floors = {name: scouts[name].floor for name in list_down_nodes(run, nodes) & scouts.keys()}
+    yield from _describe_down_scouts(run, floors, len(scouts))
     sensor_end_s = min(run.end_s, world.scenario.duration_s)
     stops_s = (min(f.sweep_end_s, f.stop_s) for f in scouts.values())
     if sensor_end_s < max(stops_s):

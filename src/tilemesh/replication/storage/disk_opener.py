@@ -4,6 +4,7 @@ Each step reads a bounded part of the files, and a power cut may end any step: t
 the database says which of the two is complete.
 """
 
+import itertools
 import logging
 import math
 import sqlite3
@@ -12,6 +13,8 @@ from collections.abc import Generator, Iterable, Iterator
 from contextlib import closing, suppress
 from dataclasses import dataclass, field
 from typing import Any, Final
+
+import msgspec
 
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.mission import MissionPlan
@@ -32,8 +35,8 @@ from tilemesh.replication.storage.failures import (
     read_schema,
 )
 from tilemesh.replication.storage.owner import OWNER, create_owner, read_owner
-from tilemesh.replication.storage.pages import create_first_page
-from tilemesh.replication.storage.records import CorruptRecordError
+from tilemesh.replication.storage.pages import create_first_page, read_root_pages
+from tilemesh.replication.storage.records import CorruptRecordError, create_tag
 from tilemesh.replication.storage.redo_log import Change, Frame, Position, RedoFile, RedoWriter
 
 _COMMIT_FLASH_FRACTION: Final = 1 / 64
@@ -44,6 +47,8 @@ _REBUILD_BYTES_PER_REDO_BYTE: Final = 3
 """The redo log and the rebuilt database together."""
 _MIN_GARBAGE_BYTES: Final = 65_536
 _NO_POSITION: Final = Position(-1)
+_ROOT_PAGES_TABLE: Final = "sqlite_schema"
+"""Names the frames that list the root pages of an upgraded database, which are not the default."""
 _logger = logging.getLogger(__name__)
 
 
@@ -62,6 +67,7 @@ class _RedoSummary:
     """It ends with the readable records of a damaged database, which may hold more."""
     truncations: list[Frame] = field(default_factory=list)
     """The deletions of ranges, which are as rare as a log's terms."""
+    root_pages: dict[str, int] = field(default_factory=dict)
 
     @property
     def has_frames(self) -> bool:
@@ -100,12 +106,14 @@ class DiskOpener:
         self._flash_bytes = disk.flash_bytes or math.inf
         self._owner = create_owner(plan, node_id)
         self._redo_file = RedoFile(disk.redo_file, self._owner.encode_identity())
+        self._tag = create_tag(self._owner.encode_identity())
         self._summary = _RedoSummary(0)
 
     @property
     def _database(self) -> RedoConnection:
         database = self._disk.database
         assert isinstance(database, RedoConnection)
+        database.tag = self._tag  # A quarantine replaces the connection.
         return database
 
     def run_steps(self) -> Iterator[int]:
@@ -152,6 +160,8 @@ class DiskOpener:
                 summary.last_transaction_end, summary.last_hole_offset = frame.end, hole_offset
             if frame.change.is_range:
                 summary.truncations.append(frame)
+            if frame.change.table == _ROOT_PAGES_TABLE and frame.change.record:
+                summary.root_pages = msgspec.msgpack.decode(frame.change.record)
             summary.last_frame_end = frame.end
             yield frame.end.offset - frame.start.offset
 
@@ -179,11 +189,17 @@ class DiskOpener:
         The file may also be from an earlier incident. If no deletion has followed it, its log
         entries are still right, since only a deletion precedes another value for one.
         """
-        summary, end = self._summary, self._summary.last_frame_end
+        summary = self._summary
         is_needed = summary.has_frames and not (summary.is_intact or summary.is_salvaged)
         if not is_needed or summary.has_hidden_deletion or read_schema(self._database):
             return
-        first_page = create_first_page(table.schema for table in store.TABLES)
+        yield from self._salvage_through_first_page({})
+        if summary.root_pages and not self._summary.is_salvaged:
+            yield from self._salvage_through_first_page(summary.root_pages)
+
+    def _salvage_through_first_page(self, root_pages: dict[str, int]) -> Iterator[int]:
+        summary, end = self._summary, self._summary.last_frame_end
+        first_page = create_first_page((table.schema for table in store.TABLES), root_pages)
         if (damaged := self._disk.open_quarantined(first_page)) is None:
             return
         with closing(damaged):
@@ -248,7 +264,7 @@ class DiskOpener:
     ) -> Iterator[int]:
         """Append what SQLite can still read of a damaged database, if that fits."""
         writer = RedoWriter(self._redo_file, position)
-        changes = (change for table in tables for change in table.salvage_changes(damaged))
+        changes = (c for table in tables for c in table.salvage_changes(damaged, self._tag))
         try:
             yield from _append_changes(writer, changes)
         except sqlite3.Error as error:
@@ -350,10 +366,10 @@ class DiskOpener:
         self._write_checkpoint(Checkpoint(writer.committed_position, Phase.REWRITING))
         self._redo_file.file.truncate(0)
         tables = store.DURABLE_TABLES.values()
+        changes = (change for table in tables for change in table.scan_changes(database))
+        layout = _list_layout_changes(database)  # At both ends, since one hole may hide either.
         try:
-            yield from _append_changes(
-                writer, (c for t in tables for c in t.scan_changes(database))
-            )
+            yield from _append_changes(writer, itertools.chain(layout, changes, layout))
         except sqlite3.Error as error:
             writer.roll_back()
             if not is_full_disk(error):
@@ -365,6 +381,14 @@ class DiskOpener:
         # Otherwise a damaged WAL could bring back a checkpoint with the previous file id.
         database.execute("PRAGMA wal_checkpoint(TRUNCATE)").fetchall()
         database.redo_writer = writer
+
+
+def _list_layout_changes(database: sqlite3.Connection) -> list[Change]:
+    with closing(sqlite3.connect(":memory:")) as default:
+        store.create_tables(default)
+        is_default = read_root_pages(default) == (root_pages := read_root_pages(database))
+    record = msgspec.msgpack.encode(root_pages)
+    return [] if is_default else [Change(_ROOT_PAGES_TABLE, 0, 0, record)]
 
 
 def _append_changes(writer: RedoWriter, changes: Iterable[Change]) -> Iterator[int]:

@@ -9,7 +9,13 @@ from typing import Final
 import msgspec
 
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
-from tilemesh.replication.storage.records import CorruptRecordError, Item, RecordTable, Value
+from tilemesh.replication.storage.records import (
+    CorruptRecordError,
+    Item,
+    RecordTable,
+    TaggedConnection,
+    Value,
+)
 from tilemesh.replication.storage.redo_log import HEADER_BYTES, Change, Position, RedoWriter
 
 _FRAME_OVERHEAD_BYTES: Final = HEADER_BYTES + 20
@@ -30,10 +36,10 @@ class Checkpoint(msgspec.Struct, frozen=True, array_like=True):
     phase: Phase = Phase.CURRENT
 
 
-CHECKPOINT: Final = RecordTable("checkpoint", "id", "slot", Checkpoint)
+CHECKPOINT: Final = RecordTable("checkpoint", "id", "slot", Checkpoint, is_tagged=False)
 
 
-class RedoConnection(sqlite3.Connection):
+class RedoConnection(TaggedConnection):
     """Syncs the redo log before each commit, so the database is never ahead of it."""
 
     redo_writer: RedoWriter | None = None
@@ -61,7 +67,7 @@ class DurableTable(RecordTable[Value]):
     """Change it only through these methods. A start undoes a deletion by any other statement."""
 
     def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> None:
-        record = self._encode(owner, item, value)
+        record = self._encode(owner, item, value, self._get_tag(database))
         database.execute(self._insert, (owner, item, record))
         _log_change(database, Change(self.name, owner, item, record))
 
@@ -89,7 +95,8 @@ class DurableTable(RecordTable[Value]):
     ) -> int | None:
         query = f"SELECT rowid, CAST(record AS BLOB) FROM {self.name} WHERE {self._key_condition}"
         row = database.execute(query, (owner, item)).fetchone()
-        return row[0] if row and self._is_intact(owner, item, row[1]) else None
+        is_intact = row and self._is_intact(owner, item, row[1], self._get_tag(database))
+        return row[0] if is_intact else None
 
     def read_max_row_id(self, database: sqlite3.Connection) -> int:
         return database.execute(f"SELECT max(rowid) FROM {self.name}").fetchone()[0] or 0
@@ -104,9 +111,9 @@ class DurableTable(RecordTable[Value]):
         query = f"SELECT rowid, {self._row_columns} FROM {self.name} WHERE rowid > ? LIMIT 1"
         row = (0,)
         while row := database.execute(query, row[:1]).fetchone():
-            yield from self._convert_row(*row[1:])
+            yield from self._convert_row(self._get_tag(database), *row[1:])
 
-    def salvage_changes(self, damaged: sqlite3.Connection) -> Iterator[Change]:
+    def salvage_changes(self, damaged: sqlite3.Connection, tag: bytes) -> Iterator[Change]:
         """Like `scan_changes`, but rows behind a damaged page are found through the index."""
         query = f"SELECT {self._row_columns} FROM {self.name} WHERE rowid = ?"
         for row_id in self._scan_row_ids(damaged):
@@ -114,7 +121,7 @@ class DurableTable(RecordTable[Value]):
             with suppress(*DATABASE_ERRORS):
                 rows = damaged.execute(query, (row_id,)).fetchall()
             for row in rows:
-                yield from self._convert_row(*row)
+                yield from self._convert_row(tag, *row)
 
     def _scan_row_ids(self, damaged: sqlite3.Connection) -> Iterator[int]:
         scanned_id = 0
@@ -127,8 +134,8 @@ class DurableTable(RecordTable[Value]):
                         yield row_id
                 return
 
-    def _convert_row(self, owner: int, item: Item, record: bytes) -> Iterator[Change]:
-        if self._is_intact(owner, item, record):
+    def _convert_row(self, tag: bytes, owner: int, item: Item, record: bytes) -> Iterator[Change]:
+        if self._is_intact(owner, item, record, tag):
             yield Change(self.name, owner, item, record)
 
 
@@ -146,19 +153,20 @@ class PartlyDurableTable(DurableTable[Value]):
             previous = None
             with suppress(CorruptRecordError):
                 previous = self.read(database, owner, item)
-            change = self._create_change(owner, item, value)
-            if previous is None or change != self._create_change(owner, item, previous):
+            tag = self._get_tag(database)
+            change = self._create_change(owner, item, value, tag)
+            if previous is None or change != self._create_change(owner, item, previous, tag):
                 _log_change(database, change)
         RecordTable.write(self, database, owner, item, value)
 
-    def _convert_row(self, owner: int, item: Item, record: bytes) -> Iterator[Change]:
-        if self._is_intact(owner, item, record):
-            yield self._create_change(owner, item, self._decode(owner, item, record))
+    def _convert_row(self, tag: bytes, owner: int, item: Item, record: bytes) -> Iterator[Change]:
+        if self._is_intact(owner, item, record, tag):
+            yield self._create_change(owner, item, self._decode(owner, item, record), tag)
 
-    def _create_change(self, owner: int, item: Item, value: Value) -> Change:
+    def _create_change(self, owner: int, item: Item, value: Value, tag: bytes) -> Change:
         assert isinstance(value, msgspec.Struct)
         durable_value = msgspec.structs.replace(value, **self._defaults)
-        return Change(self.name, owner, item, self._encode(owner, item, durable_value))
+        return Change(self.name, owner, item, self._encode(owner, item, durable_value, tag))
 
 
 def _log_change(database: sqlite3.Connection, change: Change) -> None:

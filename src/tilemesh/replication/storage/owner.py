@@ -28,7 +28,7 @@ class Owner(msgspec.Struct, frozen=True, array_like=True):
         return msgspec.msgpack.encode(self)
 
 
-OWNER: Final = RecordTable("owner", "id", "slot", Owner)
+OWNER: Final = RecordTable("owner", "id", "slot", Owner, is_tagged=False)
 _NAME_ID: Final = 1
 """Of a second record, whose key names the owner. So the index's page holds a copy of that name."""
 

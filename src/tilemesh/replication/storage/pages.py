@@ -5,7 +5,7 @@ Nothing here is trusted: the caller uses only the records that pass their checks
 
 import sqlite3
 import struct
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import closing, suppress
 from typing import Any, Final
 
@@ -21,15 +21,25 @@ _FIRST_BLOB_TYPE: Final = 12
 Row = tuple[Any, ...]
 
 
-def create_first_page(schemas: Iterable[str]) -> bytes:
-    """Return a first page through which SQLite reads any WAL database that began with `schemas`.
+def read_root_pages(database: sqlite3.Connection) -> dict[str, int]:
+    """Return the number of each table's and each index's root page, by name."""
+    return dict(database.execute("SELECT name, rootpage FROM sqlite_schema"))
 
-    It has no format version, so no node takes that database for an intact one.
+
+def create_first_page(schemas: Iterable[str], root_pages: Mapping[str, int]) -> bytes:
+    """Return a first page through which SQLite reads a WAL database with those `root_pages`.
+
+    Without any, the database began with `schemas`. The page has no format version, so no node takes
+    that database for an intact one.
     """
     with closing(sqlite3.connect(":memory:")) as database:
         database.execute("PRAGMA page_size = 4096")
         for schema in schemas:
             database.execute(schema)
+        database.execute("PRAGMA writable_schema = ON")
+        for name, number in root_pages.items():
+            database.execute("UPDATE sqlite_schema SET rootpage = ? WHERE name = ?", (number, name))
+        database.commit()
         page = bytearray(database.serialize()[:4096])
     page[18:20] = b"\2\2"  # The file is in WAL mode.
     page[28:32] = bytes(4)  # Its size gives the count of pages.

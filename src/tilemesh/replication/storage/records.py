@@ -13,6 +13,8 @@ from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.pages import Row, read_leaf_rows
 
 _CHECKSUM_BYTES: Final = 4
+_TAG_PREFIX: Final = b"\xc1tag"
+_TAG_BYTES: Final = len(_TAG_PREFIX) + 4
 
 Value = TypeVar("Value")
 Item = int | bytes
@@ -22,11 +24,31 @@ class CorruptRecordError(sqlite3.DatabaseError):
     """A record fails its checksum, or one that must exist is missing."""
 
 
+class TaggedConnection(sqlite3.Connection):
+    """Appends `tag` to the records that it writes, and treats one with another tag as corrupt.
+
+    So a page of another node's or mission's database passes for none of this one's. A record
+    without a tag is of an earlier release. Any other connection reads all records.
+    """
+
+    tag = b""
+
+
+def create_tag(identity: bytes) -> bytes:
+    return _TAG_PREFIX + zlib.crc32(identity).to_bytes(_TAG_BYTES - len(_TAG_PREFIX))
+
+
+def _find_tag(record: bytes) -> bytes:
+    return record[-_TAG_BYTES:] if record[-_TAG_BYTES:].startswith(_TAG_PREFIX) else b""
+
+
 class RecordTable(Generic[Value]):
     """Maps (owner, item) to a value. The checksum covers the table name and the key as well."""
 
-    def __init__(self, name: str, owner: str, item: str, value_type: type[Value]) -> None:
-        self.name = name
+    def __init__(
+        self, name: str, owner: str, item: str, value_type: type[Value], is_tagged: bool = True
+    ) -> None:
+        self.name, self._is_tagged = name, is_tagged
         self._decoder = msgspec.msgpack.Decoder(value_type)
         self.schema = (
             f"CREATE TABLE {name} ({owner} INTEGER, {item}, record BLOB,"
@@ -52,17 +74,18 @@ class RecordTable(Generic[Value]):
         database.execute(self.schema.replace("TABLE", "TABLE IF NOT EXISTS", 1))
 
     def write(self, database: sqlite3.Connection, owner: int, item: Item, value: Value) -> None:
-        database.execute(self._insert, (owner, item, self._encode(owner, item, value)))
+        record = self._encode(owner, item, value, self._get_tag(database))
+        database.execute(self._insert, (owner, item, record))
 
     def read(self, database: sqlite3.Connection, owner: int, item: Item) -> Value | None:
         row = database.execute(self._select, (owner, item)).fetchone()
-        return None if row is None else self._decode(owner, item, row[0])
+        return None if row is None else self._decode(owner, item, row[0], self._get_tag(database))
 
     def scan(
         self, database: sqlite3.Connection, owner: int, first_item: int = 0
     ) -> Iterator[tuple[Item, Value]]:
         for item, record in database.execute(self._scan, (owner, first_item)):
-            yield item, self._decode(owner, item, record)
+            yield item, self._decode(owner, item, record, self._get_tag(database))
 
     def scan_intact_backwards(
         self, database: sqlite3.Connection, owner: int, last_item: float = math.inf
@@ -70,13 +93,13 @@ class RecordTable(Generic[Value]):
         """Yield the integer items up to `last_item` that pass their checksum, the last first."""
         for item, record in database.execute(self._scan_backwards, (owner, last_item)):
             with suppress(CorruptRecordError):
-                yield item, self._decode(owner, item, record)
+                yield item, self._decode(owner, item, record, self._get_tag(database))
 
     def verify_records(self, database: sqlite3.Connection, owner: int) -> Iterator[int]:
         """Yield the size of each record once it is verified. The table may change meanwhile."""
         row = database.execute(self._select_next, (owner, -math.inf)).fetchone()
         while row is not None:
-            self._decode(owner, *row)
+            self._decode(owner, row[0], row[1], self._get_tag(database))
             yield len(row[1])
             row = database.execute(self._select_next, (owner, row[0])).fetchone()
 
@@ -147,16 +170,21 @@ class RecordTable(Generic[Value]):
         key = f"{self.name} {owner} {item!r}".encode()
         return zlib.crc32(data, zlib.crc32(key)).to_bytes(_CHECKSUM_BYTES)
 
-    def _encode(self, owner: int, item: Item, value: Value) -> bytes:
-        data = msgspec.msgpack.encode(value)
+    def _get_tag(self, database: sqlite3.Connection) -> bytes:
+        return database.tag if self._is_tagged and isinstance(database, TaggedConnection) else b""
+
+    def _encode(self, owner: int, item: Item, value: Value, tag: bytes) -> bytes:
+        data = msgspec.msgpack.encode(value) + tag
         return self._compute_checksum(owner, item, data) + data
 
-    def _is_intact(self, owner: int, item: Item, record: bytes | None) -> bool:
+    def _is_intact(self, owner: int, item: Item, record: bytes | None, tag: bytes) -> bool:
         record = record or b""
+        if tag and _find_tag(record) not in (tag, b""):
+            return False
         checksum = self._compute_checksum(owner, item, record[_CHECKSUM_BYTES:])
         return record[:_CHECKSUM_BYTES] == checksum
 
-    def _decode(self, owner: int, item: Item, record: bytes | None) -> Value:
-        if record is None or not self._is_intact(owner, item, record):
+    def _decode(self, owner: int, item: Item, record: bytes | None, tag: bytes = b"") -> Value:
+        if record is None or not self._is_intact(owner, item, record, tag):
             raise CorruptRecordError(f"record ({owner}, {item!r}) of {self.name} is corrupt")
-        return self._decoder.decode(record[_CHECKSUM_BYTES:])
+        return self._decoder.decode(record[_CHECKSUM_BYTES : len(record) - len(_find_tag(record))])

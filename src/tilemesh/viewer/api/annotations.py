@@ -170,7 +170,7 @@ async def add_marker(
     A request that repeats an `Idempotency-Key` adds nothing, and returns that marker as it is now.
     """
     floor = tablet_map.get_floor(marker.floor).index
-    tablet_map.check_position(*marker.position[:2])
+    tablet_map.check_position(*marker.position)
     stored = await run_in_threadpool(
         tablet_map.annotations.add_marker,
         round(snapshot.t, 1),
@@ -201,7 +201,7 @@ async def update_marker(
 ) -> None:
     """Replace the kind and the text of a marker, or move it."""
     if update.position:
-        tablet_map.check_position(*update.position[:2])
+        tablet_map.check_position(*update.position)
     if update.floor is not None:
         tablet_map.get_floor(update.floor)
         if not update.position:
