@@ -8,7 +8,9 @@ import pytest
 
 from testbed.localization.flights import DRIFT, build_flight_world
 from testbed.localization.pose_steps import count_outcomes, list_flights
+from tilemesh.localization.heading_check import HeadingCheck
 from tilemesh.localization.localizer import Localizer
+from tilemesh.localization.planes import PLANE_DTYPE
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 
@@ -25,6 +27,42 @@ def test_every_step_of_half_a_metre_and_five_degrees_is_noticed(settings):
     assert counts["errors of each kind"] >= 6
     assert counts["missed 0.5 m and 5 degrees"] == counts["false alarms"] == 0
     assert counts["unverified frames"] < 0.02 * counts["frames"]
+
+
+@pytest.mark.parametrize("settings", [(), DRIFT, ("swarm.navigation=explore",)])
+def test_every_turn_of_five_degrees_is_noticed(settings):
+    world, random = build_flight_world(*NOISE, *settings, "seed=52"), np.random.default_rng(0)
+    plan, counts = world.create_mission_plan(b""), Counter()
+    for flight in list_flights(world, 110):
+        counts.update(count_outcomes(plan, flight, random, errors=[(0, 5)]))
+    assert counts["errors of each kind"] >= 6
+    assert counts["missed 0 m and 5 degrees"] == counts["false alarms"] == 0
+    assert counts["unverified frames"] < 0.02 * counts["frames"]
+
+
+def list_suspicions(azimuths_deg):
+    """Each frame has one wall."""
+    check, wall, states = HeadingCheck(), np.zeros(1, PLANE_DTYPE), []
+    for index, azimuth_rad in enumerate(np.radians(azimuths_deg)):
+        wall["normal"] = np.cos(azimuth_rad), np.sin(azimuth_rad), 0
+        check.check_walls(index / 2, wall, np.radians(0.5))
+        states.append(check.suspected_s)
+    return states
+
+
+def test_turn_is_suspected_from_other_walls_and_dated_by_the_last_one_before_it():
+    assert list_suspicions([10] * 6 + [105, 195, 285]) == [None] * 8 + [2.5]
+
+
+def test_wing_at_a_small_angle_is_suspected_only_until_an_earlier_wall_is_seen_again():
+    states = list_suspicions([10] * 6 + [15] * 4 + [10] * 4 + [15] * 8)
+    assert states[9] is not None
+    assert states[13:] == [None] * 9
+
+
+def test_walls_without_a_common_azimuth_raise_no_suspicion():
+    assert not any(list_suspicions(np.random.default_rng(0).uniform(0, 360, 300)))
+    assert not any(list_suspicions(np.arange(300) * 0.1))
 
 
 def list_verified_states(odometry_xs, true_xs=None, waypoint_xs=None):

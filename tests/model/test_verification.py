@@ -14,7 +14,7 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.sampling.mapped_tile import list_view_patches
 from tilemesh.model.sampling.sample_store import TileSamples
-from tilemesh.model.verification import codec, layer
+from tilemesh.model.verification import codec, columns, layer
 from tilemesh.model.verification.layer import Verdict, Verdicts
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import TileGrid
@@ -106,6 +106,45 @@ def test_no_floor_beside_a_grating_that_stops_every_ray_is_verified(seed):
     margins = (mark_overlap(low - 0.125, low + 0.925) for low in (x, y))
     assert not is_verified[np.ix_(*margins)].any()
     assert is_verified.mean() > 0.3
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_grating_that_the_surface_closes_is_a_drop(seed):
+    z, scene = 0.9, create_holed_deck(0.9, 1, 1, 2)
+    for start in np.arange(1.2, 3, 0.22):
+        scene += create_box((start, start + 0.04), (1, 3), (z - 0.08, z))
+        scene += create_box((1, 3), (start, start + 0.04), (z - 0.08, z))
+    *_, values = fly_around(scene, seed, z=z)
+    assert (values[4:12, 4:12] == Verdict.DROP).mean() > 0.8
+    values[3:13, 3:13] = Verdict.UNVERIFIED
+    assert not (values == Verdict.DROP).any()
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_edge_of_a_slab_that_leaves_a_slit_of_a_hole_is_never_verified(seed):
+    x, height_m = np.random.default_rng(seed).uniform((1, 0.15), (1.5, 0.35))
+    slab = create_box((x + 0.025, 5), (-1, 5), (FLOOR_M, FLOOR_M + height_m))
+    is_verified = mark_ever_verified(create_holed_deck(FLOOR_M, x, 1.5, 1) + slab, seed)
+    assert not is_verified[mark_overlap(x, x + 0.025)].any()
+    assert is_verified.mean() > 0.5
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_foot_of_a_ramp_is_verified(seed):
+    ramp = [[(x, y, FLOOR_M + 0.27 * (x - 2)) for x in (2, 6) for y in (-2, 6)]]
+    assert mark_ever_verified(DECK + ramp, seed, heights_m=(1.2, 1.6, 2))[6:10].mean() > 0.9
+
+
+@pytest.mark.parametrize(("depth_m", "expected"), [(0, Verdict.FLAT), (0.38, Verdict.UNVERIFIED)])
+def test_side_of_a_hole_is_no_wall_beside_verified_floor(depth_m, expected):
+    page = np.zeros((1, 16, 16), columns.COLUMN_DTYPE)
+    page["sweeps"], page["gap_score"], page["edge_score"] = columns.MIN_SWEEPS, -48, -48
+    page["frame_count"], page["return_count"], page["central_count"] = 9, 30, 10
+    wall = page[0, 8:]
+    wall["z"], wall["is_wall"], wall["central_count"] = -depth_m, True, 0
+    wall["sweeps"][..., 1] = -columns.MIN_SWEEPS
+    window = columns.Window(page, np.zeros((1, 1, 1), np.int64), (0, 0, 0))
+    assert columns.judge_page(window, 0, 0, 0)[7, 8] == expected
 
 
 @pytest.mark.parametrize("seed", range(3))

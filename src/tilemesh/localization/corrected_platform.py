@@ -43,8 +43,8 @@ class CorrectedPlatform:
         self._is_launch = state.phase is FlightPhase.WAITING or has_run_since_launch
         self._start_position = position
         """The odometry's at the boot, and then on the ground until the first frame."""
-        is_flying = state.phase is FlightPhase.FLYING
-        self._start_flight_m = plan.navigation.speed_m_s * flown_s * is_flying
+        self._has_booted_in_flight = state.phase is FlightPhase.FLYING
+        self._start_flight_m = plan.navigation.speed_m_s * flown_s * self._has_booted_in_flight
         """The farthest that the drone may have flown before `_start_position`."""
         self.entrance_tile = _find_nearest_tile(plan.grid, plan.entrance)
         self._entrance_read_s: float | None = None
@@ -155,8 +155,8 @@ class CorrectedPlatform:
         is_near &= abs(z) <= max(_ENTRANCE_HEIGHT_M, radius_m) + self._start_flight_m
         if not navigation.has_continuous_poses:
             return "surveyed"
-        if not is_near:
-            return "unsurveyed"
+        if not is_near:  # A clock that starts at the boot makes any restart look like the launch.
+            return "restart" if self._has_booted_in_flight else "unsurveyed"
         return "placed" if has_map else "surveyed"
 
     def _is_valid_position(self, position: Vector) -> bool:

@@ -16,6 +16,7 @@ from tilemesh.localization import (
     coarse_points,
     consistency,
     drift_estimator,
+    heading_check,
     landmarks,
     planes,
     pose_filter,
@@ -118,6 +119,9 @@ class Localizer:
         self._drift = drift_estimator.DriftEstimator()
         self._motion_check = MotionCheck(charge_operations)
         self._wall_check = WallCheck(charge_operations)
+        self._heading_check = heading_check.HeadingCheck()
+        self._is_turn_suspected = False
+        """Set while that is the only reason that the pose is unverified."""
         self._step_predictor = StepPredictor(speed_m_s)
         self._suspected_jump: SuspectedJump | None = None
         """Set while it is the only reason that the pose is unverified."""
@@ -325,9 +329,21 @@ class Localizer:
         elif self._suspected_jump and self._wall_check.refutes_jump(*self._suspected_jump):
             self._end_verification()
 
+    def _check_headings(self, now: float, walls: Records, tilt_rad: float) -> None:
+        """After a suspected turn, be unverified until earlier headings or the map confirm it."""
+        check = self._heading_check
+        check.check_walls(now, walls, tilt_rad)
+        if check.is_alert:
+            self._alert_s = max(self._alert_s, now + _MONITOR_INTERVAL_S)
+        if check.suspected_s is not None and self.is_verified:
+            self._start_verification(now - _EPSILON_S, check.suspected_s)
+            self._doubt_s, self._is_turn_suspected = check.suspected_s + _EPSILON_S, True
+        elif check.suspected_s is None and self._is_turn_suspected:
+            self._end_verification()
+
     def _start_verification(self, doubt_s: float, trusted_s: float) -> PoseVerifier:
         """Match only the points from `doubt_s` on, since earlier ones may have another error."""
-        self._suspected_jump = None
+        self._suspected_jump, self._is_turn_suspected = None, False
         if self._verifier is None:
             anchor = None if self._position is None else self._position + self.correction_m
             self._verifier = PoseVerifier(
@@ -349,6 +365,7 @@ class Localizer:
         )
         self._verifier, self._doubt_s, self._start = None, math.inf, "surveyed"
         self.is_lost, self._wrong_motion_count, self._suspected_jump = False, 0, None
+        self._is_turn_suspected = False
         self._clear_conflicts()
 
     def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
@@ -379,6 +396,7 @@ class Localizer:
             state, covariance, self._landmarks, self._levels_m, position, found, self._slopes, now
         )
         self._drift.add_frame(now, position, image, found, matches)
+        self._check_headings(now, found[matches["kind"] == landmarks.WALL], tilt_rad)
         self._update_correction()
         camera, rotation = position + self.correction_m, compute_yaw_rotation(self.correction_rad)
         pose = camera, rotation.T, self.uncertainty_m, image
@@ -410,6 +428,7 @@ class Localizer:
             + pose_filter.UPDATE_OPERATIONS * (1 + 2 * len(found))
             + drift_estimator.OPERATIONS
             + straightness.OPERATIONS
+            + heading_check.OPERATIONS
             + consistency.COMPARE_OPERATIONS
         )
 
@@ -514,6 +533,8 @@ class Localizer:
         is_anchored = self._start == "surveyed" or (is_exact and self._start == "restart")
         self.shift_count += match.is_moved or not self._was_always_right
         self._end_verification()
+        if match.is_moved or self._heading_check.is_alert:
+            self._heading_check.clear_headings()
         if is_anchored and not match.is_moved:
             return
         position = match.shift.transform_points(self._position + self.correction_m)

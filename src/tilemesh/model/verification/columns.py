@@ -72,6 +72,18 @@ _NEIGHBOR_DTYPE: Final = np.dtype(
         ("is_low", np.bool_),
     ]
 )
+_HIGH_SLICE: Final = 3
+"""It lies above the step of a floor that is up to `MAX_STEP_M` higher."""
+_OPEN_GAP_SCORE: Final = 100
+_MIN_GAP_COUNT: Final = 3
+"""Of the nine pixels around one. A wall's foot or a stray return raises the score of fewer."""
+_MAX_GAP_RISE_M: Final = 0.15
+_GAP_SURROUNDINGS_M: Final = 0.75
+"""Stairs and rubble have pits too. Around a gap, ground within the second is within the first."""
+_MIN_LEDGE_M: Final = 0.1
+_MIN_STAIR_RISE_M: Final = 0.2
+"""Over the two outer pixels of a line of five."""
+_DIRECTIONS: Final = ((1, 0), (0, 1), (1, 1), (1, -1))
 _WHOLE_SCORE: Final = -2 * GAP_UNITS
 _SIDE: Final = 2 * MARGIN_PIXELS + 1
 _FLAT, _UNEVEN, _LOW, _CONFINED, _BARRIER, _DROP = map(int, list(Verdict)[1:])
@@ -162,6 +174,8 @@ def _read_neighbors(window: Window, x: int, y: int, z: float, neighbors: Records
         neighbor.is_low = is_clear_below and other.sweeps[SLICE_COUNT - 1] < HIT_SWEEPS
         is_wall = other.is_wall and get_least_sweeps(other, SLICE_COUNT) < 0
         is_wall &= ring > 0 and other.gap_score <= MAX_GAP_SCORE
+        # A stray return can start a column on the side of a hole, whose rim then is its wall.
+        is_wall &= other.z > parent.z - FIRST_SLICE_M or other.sweeps[_HIGH_SLICE] < 0
         is_open = other.edge_score > MAX_GAP_SCORE and other.central_count <= _MIN_CENTRAL_COUNT
         is_open &= ring == MARGIN_PIXELS and parent.is_whole and diagonal.is_whole
         neighbor.is_floor = not (is_wall or is_open)
@@ -186,8 +200,61 @@ def _is_solid(neighbors: Records) -> bool:
 
 
 @compile_inline_kernel
+def _is_gap(window: Window, z: float, x: int, y: int, neighbors: Records) -> bool:
+    """Return whether the pixel (x, y) is in a grating or a small hole amid level floor at `z`.
+
+    The mapped surface closes both, and no ray need pass far under the floor.
+    """
+    gap_count, is_enclosed, middle = 0, False, MARGIN_PIXELS
+    for index in range(_SIDE**2):
+        i, j = index // _SIDE, index % _SIDE
+        dx, dy, neighbor = i - middle, j - middle, neighbors[i, j]
+        neighbor.is_floor = False
+        page = find_page(window, x + dx, y + dy, z, _GAP_SURROUNDINGS_M)
+        if page < 0:
+            continue
+        other = window.columns[page, (x + dx) % TILE_PIXELS, (y + dy) % TILE_PIXELS]
+        neighbor.is_floor, is_level = other.frame_count > 0, abs(other.z - z) <= _MAX_GAP_RISE_M
+        if neighbor.is_floor and not is_level:
+            return False
+        gap_count += is_level and max(abs(dx), abs(dy)) <= 1 and other.gap_score > _OPEN_GAP_SCORE
+    for u, v in _DIRECTIONS:
+        side_count = 0
+        for sign in (-1, 1):
+            near = neighbors[middle + sign * u, middle + sign * v]
+            far = neighbors[middle + 2 * sign * u, middle + 2 * sign * v]
+            side_count += near.is_floor or far.is_floor
+        is_enclosed |= side_count == 2
+    return is_enclosed and gap_count >= _MIN_GAP_COUNT
+
+
+@compile_inline_kernel
+def _is_at_ledge(neighbors: Records) -> bool:
+    """Return whether a single step, unlike stairs or the foot of a ramp, touches the middle pixel.
+
+    It may be the edge of a fallen slab, and the corner of a hole can show at its foot between rays.
+    """
+    middle = MARGIN_PIXELS
+    for dx, dy in _DIRECTIONS:
+        inner_m, outer_m, outer_count = 0.0, 0.0, 0
+        for sign in (-1, 1):
+            near = neighbors[middle + sign * dx, middle + sign * dy]
+            far = neighbors[middle + 2 * sign * dx, middle + 2 * sign * dy]
+            if near.is_floor:
+                inner_m += sign * (near.z - neighbors[middle, middle].z)
+            if near.is_floor and far.is_floor:
+                outer_m, outer_count = outer_m + sign * (far.z - near.z), outer_count + 1
+        outer_m *= 2 / max(outer_count, 1)
+        if abs(inner_m) - abs(outer_m) > _MIN_LEDGE_M and abs(outer_m) < _MIN_STAIR_RISE_M:
+            return True
+    return False
+
+
+@compile_inline_kernel
 def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Records) -> int:
     if column.drop_score >= MIN_DROP_SCORE and column.central_count <= _MIN_CENTRAL_COUNT:
+        return _DROP
+    if column.gap_score > _OPEN_GAP_SCORE and _is_gap(window, float(column.z), x, y, neighbors):
         return _DROP
     if column.barrier_score >= MIN_BARRIER_SCORE:
         return _BARRIER
@@ -211,6 +278,8 @@ def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Rec
         is_low |= other.is_low
         is_stepped |= other.is_floor and abs(other.z - column.z) > _MAX_FLAT_RISE_M
     if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
+        return 0
+    if is_stepped and _is_at_ledge(neighbors):
         return 0
     is_uneven = is_stepped or column.relief_score > 0
     if top_sweeps < 0 or is_low:

@@ -1,0 +1,115 @@
+"""Suspects a turn of the odometry's yaw when tall walls leave the azimuths that they had before.
+
+It needs no wall that is seen both before and after the turn. A wing at a small angle looks the
+same, so the result is only a suspicion. See journal/localization/decisions/pose-steps.md.
+"""
+
+import math
+from typing import Final
+
+import numpy as np
+
+from tilemesh.localization.planes import Doubles
+from tilemesh.model.kernel import Records
+
+OPERATIONS: Final = 20_000
+_RIGHT_ANGLE: Final = math.pi / 2
+_TURNS_RAD: Final = np.radians(np.outer((-1, 1), np.arange(3, 21))).ravel()
+_MAX_SIGMA_RAD: Final = math.radians(3)
+"""Of a wall's azimuth in one frame."""
+_ROUGHNESS_RAD: Final = math.radians(0.4)
+_YAW_RATE_RAD_S: Final = math.radians(2) / 60
+_OUTLIER_DENSITY: Final = 0.3 / _RIGHT_ANGLE
+_MAX_FRAME_SCORE: Final = 4.0
+_MIN_SCORE: Final = 9.0
+"""Log-likelihood ratios of a turn against none. A suspicion takes three frames."""
+_GATE: Final = 2.5
+"""In standard deviations."""
+_MIN_GAIN: Final = 0.1
+_MAX_HEADING_COUNT: Final = 6
+_MIN_SIGHTING_COUNT: Final = 3
+_SHARE_GAIN: Final = 0.1
+_MIN_AGREEING_SHARE: Final = 0.7
+"""Of the recent frames. Below it, the walls have no common azimuths, as in a round room."""
+_HEADING_DTYPE: Final = np.dtype([("azimuth", float), ("count", int), ("seen_s", float)])
+
+
+def _wrap_angles(angles_rad: Doubles) -> Doubles:
+    return (angles_rad + _RIGHT_ANGLE / 2) % _RIGHT_ANGLE - _RIGHT_ANGLE / 2
+
+
+class HeadingCheck:
+    """A *heading* is an azimuth, modulo a right angle and in the odometry's frame, of some walls.
+
+    Each possible turn has a cumulative sum of its log-likelihood ratio, which stops at 0.
+    """
+
+    def __init__(self) -> None:
+        self._headings = np.zeros(0, _HEADING_DTYPE)
+        self._scores = np.zeros(len(_TURNS_RAD))
+        self._agreeing_share = 1.0
+        self._agreed_s = -math.inf
+        self._suspected_azimuths = np.zeros(0)
+        self.suspected_s: float | None = None
+        """While a turn is suspected, the time of the last frame that showed none."""
+
+    @property
+    def is_alert(self) -> bool:
+        """Whether the latest walls favour a turn, so that every frame should be checked."""
+        return bool(self._scores.max() > 1)
+
+    def clear_headings(self) -> None:
+        self._headings, self._scores[:], self.suspected_s = self._headings[:0], 0, None
+
+    def check_walls(self, now: float, walls: Records, tilt_rad: float) -> None:
+        """`walls` are the planes of one frame, and `tilt_rad` is its attitude noise."""
+        walls = walls[2 * walls["azimuth_variance"] < _MAX_SIGMA_RAD**2]
+        if not len(walls):
+            return
+        azimuths = np.arctan2(walls["normal"][:, 1], walls["normal"][:, 0])
+        variances = 2 * walls["azimuth_variance"] + _ROUGHNESS_RAD**2 + tilt_rad**2
+        self._update_scores(now, azimuths, variances)
+        if self.suspected_s is None and self._scores.max() > _MIN_SCORE:
+            self.suspected_s, self._suspected_azimuths = self._agreed_s, azimuths
+        elif not self.is_alert:
+            if self.suspected_s is not None:  # Those walls are truly at another angle.
+                for azimuth in self._suspected_azimuths.tolist():
+                    self._add_heading(now, azimuth, _MIN_SIGHTING_COUNT)
+            self.suspected_s, self._agreed_s = None, now
+            self._update_headings(now, azimuths, variances)
+
+    def _compute_variances(self, now: float, headings: Records, variances: Doubles) -> Doubles:
+        """Return the variance of each wall's residual to each of `headings`."""
+        drifts_rad = _YAW_RATE_RAD_S * (now - headings["seen_s"])
+        return np.asarray(variances[:, None] * (1 + 1 / headings["count"]) + drifts_rad**2)
+
+    def _update_scores(self, now: float, azimuths: Doubles, variances: Doubles) -> None:
+        headings = self._headings[self._headings["count"] >= _MIN_SIGHTING_COUNT]
+        if not len(headings) or self._agreeing_share < _MIN_AGREEING_SHARE:
+            return
+        variances = self._compute_variances(now, headings, variances)
+        turns_rad = np.append(0, _TURNS_RAD)[:, None, None]
+        residuals = _wrap_angles(azimuths[:, None] - headings["azimuth"] - turns_rad)
+        densities = np.exp(-(residuals**2) / variances / 2) / np.sqrt(math.tau * variances)
+        likelihoods = np.log(densities.max(axis=2) + _OUTLIER_DENSITY).sum(axis=1)
+        ratios = np.minimum(likelihoods[1:] - likelihoods[0], _MAX_FRAME_SCORE)
+        self._scores = (self._scores + ratios).clip(0, _MIN_SCORE + _MAX_FRAME_SCORE)
+
+    def _update_headings(self, now: float, azimuths: Doubles, variances: Doubles) -> None:
+        headings = self._headings
+        residuals = _wrap_angles(azimuths[:, None] - headings["azimuth"])
+        is_near = residuals**2 < _GATE**2 * self._compute_variances(now, headings, variances)
+        is_agreeing = is_near[:, headings["count"] >= _MIN_SIGHTING_COUNT].any()
+        self._agreeing_share += _SHARE_GAIN * (is_agreeing - self._agreeing_share)
+        indices = (is_near * headings["count"]).argmax(axis=1) if len(headings) else None
+        for index, heading in enumerate(headings):
+            if (is_own := is_near[:, index] & (indices == index)).any():
+                heading["count"], heading["seen_s"] = heading["count"] + 1, now
+                residual = np.average(residuals[is_own, index], weights=1 / variances[is_own])
+                heading["azimuth"] += max(1 / heading["count"], _MIN_GAIN) * residual
+        if (is_new := ~is_near.any(axis=1)).any():
+            self._add_heading(now, float(azimuths[is_new][variances[is_new].argmin()]), 1)
+
+    def _add_heading(self, now: float, azimuth: float, count: int) -> None:
+        kept = np.sort(self._headings, order="seen_s")[1 - _MAX_HEADING_COUNT :]
+        self._headings = np.append(kept, np.array((azimuth, count, now), _HEADING_DTYPE))
