@@ -200,12 +200,12 @@ def _is_solid(neighbors: Records) -> bool:
 
 
 @compile_inline_kernel
-def _is_gap(window: Window, z: float, x: int, y: int, neighbors: Records) -> bool:
-    """Return whether the pixel (x, y) is in a grating or a small hole amid level floor at `z`.
+def _is_gap(window: Window, column: Record, x: int, y: int, neighbors: Records) -> bool:
+    """Return whether the pixel (x, y) is in a grating or a small hole amid level floor.
 
     The mapped surface closes both, and no ray need pass far under the floor.
     """
-    gap_count, is_enclosed, middle = 0, False, MARGIN_PIXELS
+    z, gap_count, is_enclosed, middle = float(column.z), 0, False, MARGIN_PIXELS
     for index in range(_SIDE**2):
         i, j = index // _SIDE, index % _SIDE
         dx, dy, neighbor = i - middle, j - middle, neighbors[i, j]
@@ -216,6 +216,8 @@ def _is_gap(window: Window, z: float, x: int, y: int, neighbors: Records) -> boo
         other = window.columns[page, (x + dx) % TILE_PIXELS, (y + dy) % TILE_PIXELS]
         neighbor.is_floor, is_level = other.frame_count > 0, abs(other.z - z) <= _MAX_GAP_RISE_M
         if neighbor.is_floor and not is_level:
+            return False
+        if other.is_wall and column.edge_score <= MAX_GAP_SCORE:  # A wall's foot has pits too.
             return False
         gap_count += is_level and max(abs(dx), abs(dy)) <= 1 and other.gap_score > _OPEN_GAP_SCORE
     for u, v in _DIRECTIONS:
@@ -254,7 +256,7 @@ def _is_at_ledge(neighbors: Records) -> bool:
 def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Records) -> int:
     if column.drop_score >= MIN_DROP_SCORE and column.central_count <= _MIN_CENTRAL_COUNT:
         return _DROP
-    if column.gap_score > _OPEN_GAP_SCORE and _is_gap(window, float(column.z), x, y, neighbors):
+    if column.gap_score > _OPEN_GAP_SCORE and _is_gap(window, column, x, y, neighbors):
         return _DROP
     if column.barrier_score >= MIN_BARRIER_SCORE:
         return _BARRIER

@@ -1,7 +1,8 @@
 """Finds the cells in which level surface has risen or sunk between two views of a tile.
 
-The code of unchanged surface can differ by one step between two views. So a move of 0.1 m shows
-only between FULL views, and otherwise one of about 0.2 m.
+The code of unchanged surface can differ by one step between two views, and by two between GEOMETRY
+views, whose codes follow their neighbours'. So a move of 0.1 m shows only between FULL views, and
+otherwise one of 0.15 to 0.3 m.
 """
 
 from typing import Final
@@ -36,5 +37,6 @@ def mark_moved_cells(view: TileView, previous: TileView) -> NDArray[np.bool_]:
         gaps = np.abs(old_heights[:, :, :, :, None] - heights[:, :, :, None])
     shifts = np.fmin.reduce(gaps, axis=4)
     min_shift = DISTANCE_STEPS[view.quality] + DISTANCE_STEPS[previous.quality]
+    min_shift += view.quality == previous.quality == Quality.GEOMETRY
     is_moved = (shifts >= min_shift) & (shifts < CELL_UNITS)
     return np.asarray((is_moved.sum(axis=-1) >= _MIN_PATCH_COUNT).any(axis=0))
