@@ -15,6 +15,11 @@ def test_promises_and_progress_hold(seed):
     assert verdict.counts["acknowledged"] > 0
 
 
+def test_scouts_that_all_restart_in_flight_with_reset_clocks_start_the_map():
+    verdict = check_case(create_case(9510002))
+    assert verdict.violations == []
+
+
 def test_seed_reproduces_its_run(tmp_path):
     histories = []
     for directory in (tmp_path / "first", tmp_path / "second"):
