@@ -95,7 +95,7 @@ class TabletMap:
         return self.floors[index]
 
     def check_position(self, *position_m: float) -> None:
-        """Raise `ValueError` unless x, y and any z lie within the grid, or z a tile above or below."""
+        """Raise `ValueError` unless x and y lie within the grid, and any z within a tile of it."""
         for axis, value in enumerate(position_m):
             size_m, margin = self.grid.tile_size_m[axis], int(axis == 2)
             low = self.grid.origin[axis] - margin * size_m
