@@ -15,6 +15,7 @@ from scipy.sparse.csgraph import connected_components, shortest_path
 
 from tilemesh.network.link.link_context import LinkContext
 from tilemesh.network.mesh import Neighbour
+from tilemesh.nodes.feed_messages import Announcement, Credit
 from tilemesh.nodes.navigation.messages import Passages, Swath
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import RegionDispatcher, ScoutState, TaskStatus
@@ -102,6 +103,9 @@ class Node:
     def locate_mobile_scouts(self):
         return [self.swarm.launched_nodes[n].get_position() for n in self.attached_ids]
 
+    def get_announcement(self, tablet_id):
+        return Announcement(0, Credit(1, 1, True, self.swarm.has_permit, 1)).encode()
+
     def get_shared_value(self):
         return self.shared_value
 
@@ -141,6 +145,7 @@ class Swarm:
     def __init__(self, world, seed=0):
         self.world, self.plan, self.t = world, world.create_mission_plan(b""), 0.0
         self.random = random.Random(f"{world.scenario.seed}/{seed}")
+        self.has_permit = False
         self.operation_count, self.messages, self.message_sizes = 0, [], []
         self.collision_times_s, self.broadcasts, self.broadcast_air_bytes = {}, [], Counter()
         self.launched_nodes = [Node(self, index) for index in range(self.plan.drone_count + 1)]

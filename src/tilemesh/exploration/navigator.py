@@ -234,7 +234,7 @@ class Navigator:
     ) -> Command | None:
         """Apply the state of the links and the battery; call it about once a second."""
         speed_m_s, search = self._plan.navigation.speed_m_s, self._search
-        has_work = self._survey is not None and (self._has_floor or self._survey.poll_work(now))
+        has_work = self._poll_work(now)
         has_work |= (
             self.is_flying and self._map_return.is_unverified and not self._map_return.has_failed
         )
@@ -278,6 +278,9 @@ class Navigator:
         if state.remaining_s > _LANDING_RESERVE_M / speed_m_s and (has_task or search.is_active):
             return None if self.is_flying else self._take_off(now, position, state)
         return self._land(position) if self.is_flying else None
+
+    def _poll_work(self, now: float) -> bool:
+        return self._survey is not None and (self._has_floor or self._survey.poll_work(now))
 
     def _check_group_outage(self, now: float, links: Links) -> bool:
         """Return whether this drone has recently lost contact together with a landed relay.

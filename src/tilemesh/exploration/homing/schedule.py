@@ -7,6 +7,8 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.exploration.sector_table import SectorTable
+from tilemesh.exploration.sectors import has_rooms
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
@@ -19,10 +21,45 @@ _QUIET_S: Final = 8.0
 """A relay waits this long after the order, and after it has last heard a farther drone."""
 _WAIT_FACTOR: Final = 2.0
 _WAIT_MARGIN_S: Final = 30.0
+_RETURN_FACTORS: Final = (1.4, 2.5)
+"""Multiply the estimated flight home: on open floors, and among rooms."""
+_RETURN_MARGIN_M: Final = 25.0
+_DELIVERY_S: Final = 20.0
+"""For a scout's last evidence, before its relays leave or its shards close."""
+_FINALITY_S: Final = 5.0
+"""After the closing time, for the tablets to hear that the logs are final."""
+_MAX_EARLY_FRACTION: Final = 0.25
+"""Of the radio time. No drone leaves more than this before the closing time."""
 
 
 def is_home(plan: MissionPlan, position: Vector) -> bool:
     return math.dist(position, plan.entrance) < _HOME_DISTANCE_M
+
+
+def estimate_return_s(plan: MissionPlan, position: Vector, table: SectorTable) -> float:
+    """Return the time that nearly every flight home from `position` stays within."""
+    flight_s = float(estimate_flight_s(plan, position, plan.entrance))
+    factor = _RETURN_FACTORS[table.cells is not None or has_rooms(table.flags)]
+    return factor * flight_s + _RETURN_MARGIN_M / plan.navigation.speed_m_s
+
+
+def compute_departure_time(
+    plan: MissionPlan, closing_at: float, position: Vector, return_s: float, *, is_relay: bool
+) -> float:
+    """Return when a drone leaves `position` at the end of its sortie; infinite without one.
+
+    The relays on the tablets' floors stay until the logs are final, since they connect the
+    entrances. With a `return_s` of 0, a drone works for as long as its evidence can be saved.
+    """
+    if plan.radio_time_s is None:
+        return math.inf
+    earliest_at = closing_at - _MAX_EARLY_FRACTION * plan.radio_time_s
+    departure_at = max(min(plan.radio_end_s - return_s, closing_at), earliest_at)
+    if not is_relay:
+        return departure_at - min(_DELIVERY_S, (plan.radio_end_s - closing_at) / 3)
+    floors = [plan.get_floor(z) for _, _, z in (plan.entrance, *plan.tablet_positions)]
+    is_on_tablet_floor = min(floors) <= plan.get_floor(position[2]) <= max(floors)
+    return closing_at + _FINALITY_S if is_on_tablet_floor else departure_at
 
 
 class RelayDeparture:

@@ -17,6 +17,7 @@ from tilemesh.localization.localizer import Localizer
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.flight_orders import read_order
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.cell_gossip import CellGossiper
@@ -27,6 +28,7 @@ from tilemesh.nodes.navigation.swath_exchange import SwathExchange
 from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
 from tilemesh.protocol.hardware import FlightPhase, SensorFrame, TrafficClass
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.replication.archive.deadline import compute_closing_time
 
 _TICK_S: Final = 1.0
 _ORDER_TIMEOUT_S: Final = 8.0
@@ -47,7 +49,7 @@ class Navigation:
     """Exists on every node of an exploring mission. The tablet only gossips."""
 
     def __init__(self, context: NodeContext, verification: VerificationStore | None = None) -> None:
-        self._verification = verification
+        self._context, self._verification = context, verification
         node_id, plan, platform = context.node_id, context.plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
@@ -143,6 +145,7 @@ class Navigation:
         if navigator := self._start_navigator(now):
             links = self._read_links()
             position, navigator.order = platform.get_position(), order
+            navigator.has_had_permit = navigator.has_had_permit or has_permit(self._context)
             navigator.scout_positions = self._reporter.locate_mobile_scouts() if order else ()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
             if navigator.is_changing_floor:
@@ -202,6 +205,7 @@ class Navigation:
                     has_awaited_launch=self._has_awaited_launch,
                     verification=self._verification,
                 )
+                self.navigator.closing_at = compute_closing_time(self._plan)
                 is_restart = now > self._plan.get_launch_time_s(self._node_id) + _ORDER_TIMEOUT_S
                 if (
                     state.phase is FlightPhase.LANDED

@@ -86,6 +86,13 @@ class ExploringScout(_NavigationMixin, Scout):
             )
         super().poll(now)
 
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
+        """Frames from the last flight home could not be saved, and would delay what can."""
+        if (navigator := self._navigation.navigator) and navigator.has_sortie_ended:
+            self._navigation.handle_sensor_frame(now, frame)
+        else:
+            super()._handle_corrected_frame(now, frame)
+
     def _is_in_transit(self) -> bool:
         return self._navigation.is_in_transit
 
