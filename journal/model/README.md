@@ -17,6 +17,7 @@ Tiles, sampling, merging, coding and appearance.
 | [moved-surface](decisions/moved-surface.md) | Moved surface is found by mean residuals and steps, and replaced in one piece |
 | [observation-times-for-a-week](decisions/observation-times-for-a-week.md) | Observation times have 24 bits, and pay for the third byte only after 18 hours |
 | [undated-views](decisions/undated-views.md) | A cell on which an undated view and a delta disagree becomes unknown |
+| [person-detector](decisions/person-detector.md) | Judge a warm object by a product of physical cues, summed over one pass |
 | [verified-floor](decisions/verified-floor.md) | Walkable floor takes positive evidence from raw returns |
 | [evidence-against-gaps](decisions/evidence-against-gaps.md) | Returns that sink below their neighbours show gratings, and verified floor keeps 0.5 m from any doubt |
 

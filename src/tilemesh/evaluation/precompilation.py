@@ -17,6 +17,7 @@ from tilemesh.kernels.compiler import WORKER_NAME
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.warm_up import (
     load_appearance_kernels,
+    load_finding_kernels,
     load_geometry_kernels,
     load_surface_kernels,
     load_verification_kernels,
@@ -56,6 +57,7 @@ def compile_in_background() -> Iterator[None]:
     other_tasks = (
         load_exploration_kernels,
         load_verification_kernels,
+        load_finding_kernels,
         load_localization_kernels,
         _load_radio_kernels,
         load_surface_kernels,

@@ -28,6 +28,7 @@ from tilemesh.evaluation.reports.report import (
 from tilemesh.evaluation.reports.sorties import SortieScorer, select_first_samples
 from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth, create_run_truth
+from tilemesh.evaluation.scoring.people import score_people
 from tilemesh.evaluation.scoring.scores import (
     FinalScores,
     find_detailed_time,
@@ -106,6 +107,11 @@ def finish_evaluation(tablet: TabletScorer, directory: RunDirectory) -> Report:
     )
     sorties = SortieScorer(truth, directory, main_name, scorer.samples, list_outages(plan, run))
     report = replace(report, tablets=tuple(tablet_scores), sorties=sorties.score_sorties(plan, run))
+    if scenario.sensor.thermal:
+        frames, outages = truth.visibility.frames, list_outages(plan, run)
+        people = score_people(truth.world, directory, main_name, frames, outages)
+        report = replace(report, people=people)
+        write_json(directory.path / "people.json", truth.world.building.figures)
     if report.roofline:
         withholding_times_s = [t for node in nodes for t in node.withholding_times_s]
         bottleneck = find_bottleneck(

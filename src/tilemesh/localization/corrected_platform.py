@@ -9,7 +9,7 @@ import numpy as np
 from tilemesh.localization.gap_detector import MIN_GAP_S
 from tilemesh.localization.localizer import Localizer, StartKind
 from tilemesh.model.field.views import TileView
-from tilemesh.protocol.geometry import TileGrid, Vector
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Disk, FlightPhase, FlightState, Platform, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
@@ -29,11 +29,6 @@ _ENTRANCE_INTERVAL_S: Final = 8.0
 """Reads keep the way to the leader of the entrance's tile current, where restarted scouts meet."""
 
 
-def _find_nearest_tile(grid: TileGrid, position: Vector) -> int:
-    indices = np.subtract(position, grid.origin) // grid.tile_size_m
-    return grid.get_tile_id(*indices.clip(0, np.subtract(grid.shape, 1)).astype(int).tolist())
-
-
 class CorrectedPlatform:
     def __init__(self, platform: Platform, plan: MissionPlan, flown_s: float) -> None:
         """`flown_s` is the time from the launch to this boot."""
@@ -46,7 +41,7 @@ class CorrectedPlatform:
         self._has_booted_in_flight = state.phase is FlightPhase.FLYING
         self._start_flight_m = plan.navigation.speed_m_s * flown_s * self._has_booted_in_flight
         """The farthest that the drone may have flown before `_start_position`."""
-        self.entrance_tile = _find_nearest_tile(plan.grid, plan.entrance)
+        self.entrance_tile = plan.grid.find_nearest_tile(plan.entrance)
         self._entrance_read_s: float | None = None
         self.has_restarted_before_map = False
         """After this boot, neither the tiles in sight nor the entrance were mapped."""

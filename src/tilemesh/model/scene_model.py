@@ -38,7 +38,7 @@ from tilemesh.model.field.cell_sets import (
     convert_to_mask,
     create_cell_set,
 )
-from tilemesh.model.field.layout import FIRST_LEVEL_KEY, PATCH_COUNT, SITE_COUNT
+from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_KEY, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.merge import merge_codes
 from tilemesh.model.field.observation_times import DeltaTimes
 from tilemesh.model.field.open_holes import LEVEL_KEYS
@@ -53,6 +53,8 @@ from tilemesh.model.field.tile_state import (
 )
 from tilemesh.model.field.view_difference import deduplicate_weights
 from tilemesh.model.field.views import TileView
+from tilemesh.model.findings import reports
+from tilemesh.model.findings.reports import TileFindings
 from tilemesh.model.kernel import ChargeOperations, Integers, ignore_operations
 from tilemesh.model.legacy import view_ordering
 from tilemesh.model.merge_rules import load_merge_rule
@@ -105,6 +107,7 @@ class DecodedDelta(NamedTuple):
     verdicts: Verdicts | None = None
     doubted_cells: CellSet = 0
     doubt_tick: int = 0
+    findings: TileFindings | None = None
 
 
 class SceneModel:
@@ -213,6 +216,11 @@ class SceneModel:
             {Section.POSE_ERROR: pose_error.to_bytes(), Section.VERIFICATION: data}
         )
 
+    def encode_findings(self, findings: TileFindings) -> bytes:
+        """Return the payload of a delta with reports or searched floor. It is valid on any base."""
+        self._charge_operations(reports.MERGE_OPERATIONS)
+        return join_sections({Section.FINDINGS: reports.encode_findings(findings)})
+
     def decode_delta(self, payload: bytes, base: TileView) -> DecodedDelta:
         sections = split_sections(payload, Section)
         keys, codes = retraction.NO_KEYS, BLANK_CODES
@@ -241,6 +249,7 @@ class SceneModel:
         if data := sections.get(Section.VERIFICATION):
             self._charge_operations(2 * verdict_codec.CODING_OPERATIONS)
             verdicts = verdict_codec.decode_verdicts(data)
+        data = sections.get(Section.FINDINGS)
         return DecodedDelta(
             keys,
             base,
@@ -252,6 +261,7 @@ class SceneModel:
             hole_keys,
             verdicts,
             *doubt,
+            reports.decode_findings(data) if data else None,
         )
 
     def merge_delta(
@@ -263,7 +273,7 @@ class SceneModel:
         """
         source = Source.DELTA_IN_VIEW if is_in_view else Source.DELTA
         delta = self.decode_delta(payload, base)
-        merged = self._merge_decoded(state, base, delta, source)
+        merged = self._update_findings(self._merge_decoded(state, base, delta, source), delta)
         return self._update_verification(state, merged, delta) if self._has_verification else merged
 
     def merge_view(
@@ -288,12 +298,27 @@ class SceneModel:
         appearance = Appearance.from_blocks(step, blocks) if step else Appearance()
         delta = DecodedDelta(keys, _BLANK_VIEW, codes, appearance, times, view.thin_cells)
         state = self._merge_decoded(state, base, delta, Source.VIEW)
+        findings = reports.decode_findings(view.findings) if view.findings else None
+        state = self._update_findings(state, delta._replace(findings=findings))
         if not self._has_verification:
             return state
         # The view's lost deltas may have contradicted any verdict, and its own have no ticks.
         self._charge_operations(layer.MERGE_OPERATIONS)
         records = layer.clear_cells(state.verification, ALL_CELLS, state.restored_tick + 1)
         return replace(state, verification=records)
+
+    def _update_findings(self, state: TileState, delta: DecodedDelta) -> TileState:
+        """Merge those of `delta`. Where it retracts surface or free space, the search is void."""
+        data, keys = state.findings, delta.retracted_keys
+        if data and len(keys):
+            self._charge_operations(reports.MERGE_OPERATIONS)
+            first_key = retraction.FIRST_CELL_KEY
+            cells = np.where(keys < first_key, keys // PATCH_COUNT % CELL_COUNT, keys - first_key)
+            data = reports.clear_searched_columns(data, cells)
+        if delta.findings:
+            self._charge_operations(reports.MERGE_OPERATIONS)
+            data = reports.merge_findings(data, delta.findings)
+        return state if data == state.findings else replace(state, findings=data)
 
     def _update_verification(
         self, previous: TileState, state: TileState, delta: DecodedDelta
@@ -344,7 +369,7 @@ class SceneModel:
         if len(keys):
             self._charge_operations(150 * len(keys) + _RETRACTION_MERGE_OPERATIONS)
             state = retraction.retract_from_state(state, base, keys)
-        if codes != BLANK_CODES or not (appearance or delta.verdicts):
+        if codes != BLANK_CODES or not (appearance or delta.verdicts or delta.findings):
             site_operations = 600 * codes.site_count + 20 * base.codes.site_count
             self._charge_operations(site_operations + _MERGE_SETUP_OPERATIONS)
             merged = merge_codes(
@@ -364,7 +389,9 @@ class SceneModel:
         thin_cells = state.thin_cells if quality == Quality.GEOMETRY else 0
         self._charge_operations(layer.MERGE_OPERATIONS // 2 * bool(state.verification))
         verification = layer.build_view_data(state.verification)
-        return TileView(Quality(quality), codes, appearance, thin_cells, verification)
+        return TileView(
+            Quality(quality), codes, appearance, thin_cells, verification, state.findings
+        )
 
     def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
         appearance = self.appearance.encode_view(view, reference)
@@ -374,6 +401,9 @@ class SceneModel:
             self._charge_operations(verdict_codec.CODING_OPERATIONS)
             data = verdict_codec.encode_values(layer.unpack_values(view.verification))
             sections[Section.VERIFICATION] = data
+            max_bytes -= len(data) + _SECTION_FRAMING_BYTES
+        if view.findings != (reference or _BLANK_VIEW).findings:
+            sections[Section.FINDINGS] = data = view.findings or reports.EMPTY_SECTION
             max_bytes -= len(data) + _SECTION_FRAMING_BYTES
         if view.quality == Quality.GEOMETRY:
             changed_cells = view.thin_cells ^ (reference or _BLANK_VIEW).thin_cells
@@ -387,7 +417,8 @@ class SceneModel:
     ) -> TileView:
         has_thin_cells = quality == Quality.GEOMETRY
         extra_section = Section.THIN_CELLS if has_thin_cells else Section.APPEARANCE
-        sections = split_sections(data, (Section.GEOMETRY, extra_section, Section.VERIFICATION))
+        layers = Section.VERIFICATION, Section.FINDINGS
+        sections = split_sections(data, (Section.GEOMETRY, extra_section, *layers))
         geometry = sections.get(Section.GEOMETRY, b"")
         codes = self._codec.decode(geometry, quality, _get_content(reference))
         view, section = TileView(Quality(quality), codes), sections.get(Section.APPEARANCE, b"")
@@ -399,7 +430,10 @@ class SceneModel:
         if data := sections.get(Section.VERIFICATION, b""):
             self._charge_operations(2 * verdict_codec.CODING_OPERATIONS)
             verification = layer.pack_values(verdict_codec.decode_values(data))
-        return TileView(view.quality, codes, appearance, thin_cells, verification)
+        findings = (reference or _BLANK_VIEW).findings
+        if data := sections.get(Section.FINDINGS, b""):
+            reports.decode_findings(findings := b"" if data == reports.EMPTY_SECTION else data)
+        return TileView(view.quality, codes, appearance, thin_cells, verification, findings)
 
     def measure_gain(self, view: TileView, reference: TileView | None) -> float:
         """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""

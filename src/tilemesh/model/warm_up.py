@@ -12,6 +12,7 @@ from tilemesh.model.field.cell_sets import (
 )
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.findings.detector import PersonDetector
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.sampling.changed_cells import spread_contradictions
 from tilemesh.model.sampling.mapped_tile import list_view_patches
@@ -37,6 +38,7 @@ def load_kernels() -> None:
     load_appearance_kernels()
     load_surface_kernels()
     load_verification_kernels()
+    load_finding_kernels()
 
 
 def load_geometry_kernels() -> None:
@@ -95,6 +97,12 @@ def load_verification_kernels() -> None:
     store.list_needs()
     store.release_page()
     decode_values(encode_values(unpack_values(b"")))
+
+
+def load_finding_kernels() -> None:
+    depth, color = np.ones((24, 32), np.float32), np.zeros((24, 32, 3), np.uint8)
+    frame = SensorFrame(depth, color, np.zeros(3), np.eye(3), (32, 32, 15.5, 11.5), 6, depth)
+    PersonDetector(_GRID, 0).add_frame(0.0, frame)
 
 
 def _sample_frame(model: SceneModel) -> tuple[SampleStore, AppearanceStore]:

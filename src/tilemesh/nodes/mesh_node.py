@@ -11,6 +11,7 @@ import msgspec
 
 from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.alert_messages import ALERT_MESSAGE_TYPES
 from tilemesh.nodes.batch_codec import BatchCodec
 from tilemesh.nodes.batching_mesh import BatchingMesh
 from tilemesh.nodes.coverage_messages import Coverage
@@ -46,6 +47,7 @@ _DECODER: Final = msgspec.msgpack.Decoder(
             PriorityRegion,
             TaskStatus,
             *REGISTER_MESSAGE_TYPES,
+            *ALERT_MESSAGE_TYPES,
         ),
     )
 )
@@ -139,6 +141,7 @@ class MeshNode(ABC):
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
         platform, frame_bytes = self._context.platform, count_excess_frame_bytes(frame.depth.size)
+        frame_bytes += 0 if frame.thermal is None else frame.thermal.nbytes
         self._available_memory_bytes = self._context.plan.memory_bytes - frame_bytes
         frame = platform.correct_frame(now, frame)
         if (frame.depth > 0).any() and platform.pose_state is not PoseState.LOST:

@@ -42,6 +42,10 @@ class TileGrid(msgspec.Struct, frozen=True):
     def get_tile_id(self, x: int, y: int, z: int) -> int:
         return x + self.shape[0] * (y + self.shape[1] * z)
 
+    def find_nearest_tile(self, position: Vector) -> int:
+        indices = np.subtract(position, self.origin) // self.tile_size_m
+        return self.get_tile_id(*indices.clip(0, np.subtract(self.shape, 1)).astype(int).tolist())
+
     def get_tile_index(self, tile: int) -> tuple[int, int, int]:
         row, x = divmod(tile, self.shape[0])
         z, y = divmod(row, self.shape[1])

@@ -2,14 +2,19 @@
 
 import dataclasses
 import math
+from collections.abc import Iterable
+from typing import Final
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.hardware import FlightPhase, FlightState, SensorFrame
+from tilemesh.protocol.hardware import Detection, FlightPhase, FlightState, SensorFrame
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import RadioEvent, Reception
+
+_MAX_MEDIAN_C: Final = 200
 
 
 class ReadingFilter:
@@ -45,7 +50,31 @@ class ReadingFilter:
             frame,
             color=np.broadcast_to(frame.color, (*frame.depth.shape, 3)).astype(np.uint8, order="C"),
             range_m=self._filter_number(frame.range_m, self._sensor_range_m),
+            thermal=None if frame.thermal is None else self._filter_thermal(frame.thermal),
+            detections=self._filter_detections(frame.detections),
         )
+
+    def _filter_thermal(self, image: NDArray[np.float32]) -> NDArray[np.float32] | None:
+        """An image in kelvin or in raw counts is dropped, since it would never show a person."""
+        image = np.array(image, np.float32)
+        values_c = image[np.isfinite(image)]
+        is_celsius = not values_c.size or np.median(values_c) < _MAX_MEDIAN_C
+        if not self._count_unless(image.ndim == 2 and image.size > 0 and is_celsius):
+            return None
+        return np.where(np.isfinite(image), image, np.float32("nan"))
+
+    def _filter_detections(
+        self, detections: Iterable[Detection] | None
+    ) -> tuple[Detection, ...] | None:
+        """If none of them is valid, the frame does not count as searched."""
+        if detections is None:
+            return None
+        detections, valid_detections = tuple(detections), []
+        for box, confidence in detections:
+            left, top, right, bottom = np.clip(box, 0, 1).tolist()
+            if self._count_unless(left < right and top < bottom and 0 <= confidence <= 1):
+                valid_detections.append(Detection((left, top, right, bottom), float(confidence)))
+        return tuple(valid_detections) if valid_detections or not detections else None
 
     def filter_event(self, event: RadioEvent) -> RadioEvent:
         distance_m = self._filter_number(event.distance_m, self._distance_m)

@@ -11,7 +11,12 @@ import msgspec
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.runtime.json_files import replace_file
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.tablet_views import TABLET_NAME, read_tablet_views
+from tilemesh.runtime.tablet_views import (
+    TABLET_NAME,
+    PersonListing,
+    read_person_listings,
+    read_tablet_views,
+)
 from tilemesh.scenario.errors import ScenarioError
 
 _DIRECTORY_NAME: Final = "lost-maps"
@@ -20,17 +25,19 @@ _DIRECTORY_NAME: Final = "lost-maps"
 class LostMap(NamedTuple):
     lost_at: float
     views: list[StoredView]
+    people: Sequence[list[PersonListing]] = ()
 
 
 def save_lost_map(directory: RunDirectory, name: str, lost_at: float) -> None:
     """Call this before the disk is removed. A damaged database counts as an empty map."""
-    views: list[StoredView] = []
+    lost_map = LostMap(lost_at, [])
     with suppress(sqlite3.DatabaseError):
         views = read_tablet_views(directory, name=name).views
+        lost_map = LostMap(lost_at, views, read_person_listings(directory, name))
     path = directory.path / _DIRECTORY_NAME / f"{name}-{lost_at:010.3f}.msgpack"
     path.parent.mkdir(exist_ok=True)
     if not path.exists():  # A second fault of the same instant finds an empty disk.
-        replace_file(path, msgspec.msgpack.encode(LostMap(lost_at, views)))
+        replace_file(path, msgspec.msgpack.encode(lost_map))
 
 
 def list_lost_map_paths(directory: RunDirectory, name: str = TABLET_NAME) -> list[Path]:

@@ -7,6 +7,7 @@ from typing import Final, NamedTuple
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import StoredView, TabletStore
+from tilemesh.protocol.geometry import Vector
 from tilemesh.replication.storage.formats import LaterFormatError, UnknownFormatError
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -18,6 +19,28 @@ class TabletViews(NamedTuple):
     views: list[StoredView]
     complete_s: float
     """Every view that arrived before this time is committed."""
+
+
+class PersonListing(NamedTuple):
+    """From mission time `t` on, the tablet listed a candidate at `position`."""
+
+    t: float
+    position: Vector
+
+
+def read_person_listings(directory: RunDirectory, name: str) -> list[list[PersonListing]]:
+    """Return each candidate's successive positions."""
+    candidates: list[list[PersonListing]] = []
+    with _open_store(directory, name) as store:
+        last_status = store.read_status() if store else None
+        for status in store.read_statuses() if store and last_status and last_status.people else ():
+            candidates += ([] for _ in status.people[len(candidates) :])
+            for listings, position in zip(
+                candidates, (p.position for p in status.people), strict=False
+            ):
+                if not listings or listings[-1].position != position:
+                    listings.append(PersonListing(status.t, position))
+    return candidates
 
 
 def read_tablet_views(

@@ -163,6 +163,7 @@ class SensorSection(Section, frozen=True):
     range_m: Annotated[float, Meta(ge=0.5, le=50)] = 6
     fov_deg: Annotated[float, Meta(ge=10, le=150)] = 90
     color: bool = True
+    thermal: bool = False
     depth_noise: Annotated[float, Meta(ge=0, le=0.5)] = 0.01
     dropout: Probability = 0
     outliers: Probability = 0

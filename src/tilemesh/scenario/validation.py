@@ -37,6 +37,8 @@ def validate_scenario(scenario: Scenario) -> None:
         raise ScenarioError(
             'faults and swarm.hotspot_drones do not apply to building.kind = "site"'
         )
+    if scenario.sensor.thermal and scenario.building.kind == "recording":
+        raise ScenarioError("sensor.thermal needs a building to render; a recording has no heat")
     if scenario.sensor.dropout + scenario.sensor.outliers > 1:
         raise ScenarioError("sensor.dropout and sensor.outliers must add up to at most 1")
     for index, tablet in enumerate(scenario.tablets):

@@ -19,6 +19,9 @@ from tilemesh.replication.registers.writes import Write, Writer
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
 from tilemesh.viewer import markers
 from tilemesh.viewer.annotation_file import AnnotationFile, Content
+from tilemesh.viewer.findings import decisions
+from tilemesh.viewer.findings.catalog import Entry
+from tilemesh.viewer.findings.records import FindingState
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
 from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
@@ -207,6 +210,19 @@ class AnnotationStore:
     def write_flight_order(self, order: IssuedOrder) -> Write:
         with self._file.edit_content() as content:
             return self._writer.write_value(content.registers, ORDER_KEY, order.encode())
+
+    def read_decisions(self) -> list[decisions.Decision]:
+        content = self._file.read_content()
+        return decisions.list_decisions(content.registers, self._get_saved_ids(content))
+
+    def write_decision(
+        self, entry: Entry, state: FindingState, t: float, author: str
+    ) -> list[Write]:
+        """Replace all decisions on the finding, also those under its earlier ids."""
+        value = decisions.encode_decision(entry.finding, state, t, author)
+        keys = {item.key for item in entry.decisions} or {decisions.derive_key(entry.finding.id)}
+        with self._file.edit_content() as content:
+            return [self._writer.write_value(content.registers, key, value) for key in sorted(keys)]
 
     def read_recovery_ids(self) -> list[int]:
         return self._file.read_content().settings.recovery_ids

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.graphics.pictures import Camera, join_surfaces
 from tilemesh.graphics.pinhole import Pixels
@@ -18,6 +19,8 @@ from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.atlas import load_atlas_kernels
 from tilemesh.viewer.changes import Change, ChangeLog
 from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M, find_decks
+from tilemesh.viewer.findings.catalog import Entry, FindingCatalog
+from tilemesh.viewer.findings.records import Finding, FindingKind, FindingState
 from tilemesh.viewer.floor_areas import Interior, find_interior
 from tilemesh.viewer.floor_plan import (
     WALKABLE_SPACES,
@@ -78,6 +81,7 @@ class TabletMap:
         cache = functools.lru_cache(_CACHED_VIEWS_PER_TILE * self.grid.tile_count)
         self.get_geometry = cache(functools.partial(decode_tile, self.grid))
         self.changes = ChangeLog(self.archive)
+        self._findings = FindingCatalog(self)
         self._volume = Volume(self.grid, self.get_geometry)
         self._volume_lock = threading.Lock()
         self._plans: dict[tuple[int, int], tuple[list[int], FloorPlan]] = {}
@@ -243,6 +247,33 @@ class TabletMap:
                 interior = find_interior(self._volume, plan, self.layout.entrance)
             self._interiors[key] = interior
         return interior
+
+    def copy_cells(self, snapshot: Snapshot, floor: Floor) -> NDArray[np.uint8]:
+        """Return the cells of the whole grid. Only those around `floor` are of `snapshot`."""
+        with self._volume_lock:
+            self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
+            return self._volume.cells.copy()
+
+    def mark_searched(self, snapshot: Snapshot, plan: FloorPlan) -> NDArray[np.bool_]:
+        """Mark the floor of `plan` that a detector has seen from near enough to find a person."""
+        return self._findings.mark_searched(snapshot, plan)
+
+    def list_findings(
+        self, snapshot: Snapshot, kind: FindingKind | None = None, state: FindingState | None = None
+    ) -> list[Finding]:
+        """Return them by rank. Their states are the current ones, whatever the snapshot's time."""
+        decisions, floors = self.annotations.read_decisions(), None
+        if kind == "void" and state not in (None, "open"):
+            floors = {item.value.floor for item in decisions if item.value.state == state}
+        entries = self._findings.list_entries(snapshot, decisions, kind, floors)
+        return [entry.finding for entry in entries if state in (None, entry.finding.state)]
+
+    def find_finding(self, snapshot: Snapshot, finding_id: str) -> Entry | None:
+        """Also accept an id that the finding has had before."""
+        kind: FindingKind = "person" if finding_id.startswith("person") else "void"
+        entries = self._findings.list_entries(snapshot, self.annotations.read_decisions(), kind)
+        entries.sort(key=lambda entry: entry.finding.id != finding_id)
+        return next((entry for entry in entries if finding_id in entry.ids), None)
 
     def find_route(
         self,

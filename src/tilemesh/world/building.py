@@ -53,6 +53,8 @@ class Building:
     """A rotation vector. Applied after `site_offset`, it gives the axes of a recording's poses."""
     texture: Texture | None = None
     decals: Decals | None = None
+    heat_decals: Decals | None = None
+    """With `sensor.thermal`, the figures and the decoys; see `textures.heat`."""
     figures: tuple[Vector, ...] = ()
     """The centres of the painted human figures."""
     targets: tuple[Target, ...] = ()

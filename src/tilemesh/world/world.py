@@ -67,10 +67,20 @@ class World:
         self.collapse_times_s = tuple(collapses)
         if building.generated and building.texture:
             building = add_decals(building, scenario, self._list_sweep_frames())
+        elif building.generated and scenario.sensor.thermal:  # Only the thermal camera sees them.
+            section = msgspec.structs.replace(scenario.building, textures=True)
+            textured = generate_parking(section, scenario.seed)
+            textured = add_decals(textured, scenario, self._list_sweep_frames())
+            building = replace(building, heat_decals=textured.heat_decals, figures=textured.figures)
         self.building = building
         """As it is at the launch; see `get_building`."""
         self._buildings = [building] + [
-            replace(item, decals=building.decals, targets=building.targets)
+            replace(
+                item,
+                decals=building.decals,
+                heat_decals=building.heat_decals,
+                targets=building.targets,
+            )
             for item in collapses.values()
         ]
         self._sources = [recording or Sensor(item, scenario.sensor) for item in self._buildings]
@@ -110,10 +120,13 @@ class World:
         """Return the building at mission time `t`: the same object until the next collapse."""
         return self._buildings[self.count_collapses(t)]
 
-    def get_triangle_tree(self, t: float) -> TriangleTree:
+    def get_sensor(self, t: float) -> Sensor:
         source = self._sources[self.count_collapses(t)]
         assert isinstance(source, Sensor)
-        return source.rasterizer
+        return source
+
+    def get_triangle_tree(self, t: float) -> TriangleTree:
+        return self.get_sensor(t).rasterizer
 
     def create_static_world(self, t: float) -> "World":
         """Return a world whose building is at all times as this one's is at `t`."""

@@ -25,6 +25,7 @@ from tilemesh.evaluation.reports.simplifications import list_simplifications
 from tilemesh.evaluation.reports.sorties import SortieScores
 from tilemesh.evaluation.reports.timeline import Timeline
 from tilemesh.evaluation.scoring.ground_truth import GroundTruth
+from tilemesh.evaluation.scoring.people import PeopleScores
 from tilemesh.evaluation.scoring.scores import (
     DelayQuantiles,
     FinalScores,
@@ -142,6 +143,8 @@ class Report(FinalScores, frozen=True, kw_only=True):
     """The drones that reached the end of `swarm.radio_time_s`."""
     tablets: tuple[TabletScores, ...] = ()
     sorties: tuple[SortieScores, ...] = ()
+    people: PeopleScores | None = None
+    """None without `sensor.thermal`."""
 
     def __post_init__(self) -> None:
         msgspec.structs.force_setattr(self, "no_loss_failures", _list_no_loss_failures(self))

@@ -25,6 +25,7 @@ def summarize_report(report: Report) -> list[str]:
         *_describe_tablets(report),
         *_describe_sorties(report),
         *_describe_colors(report),
+        *_describe_people(report),
         _describe_traffic(report),
         *_describe_faults(report),
         *_describe_simplifications(report),
@@ -215,6 +216,17 @@ def _describe_colors(report: Report) -> Iterator[str]:
     yield (
         f"The map was {outcome}: its colours have a PSNR of {report.color_psnr_db:.1f} dB, against "
         f"{report.flat_color_psnr_db:.1f} dB for the best single colour per 0.5 m.{targets}"
+    )
+
+
+def _describe_people(report: Report) -> Iterator[str]:
+    if (people := report.people) is None:
+        return
+    found_count, delay_s = round(people.true_count * (people.found_share or 0)), people.delay_s.p90
+    delay = "" if delay_s is None else f", 90% within {delay_s:.0f} s of coming into view"
+    yield (
+        f"The tablet listed {found_count} of {people.true_count} simulated figures{delay}. "
+        f"False candidates: {people.false_count}."
     )
 
 

@@ -5,6 +5,7 @@ from typing import Final
 import msgspec
 import numpy as np
 
+from tilemesh.graphics.pinhole import compute_rotation
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.runtime.line_files import LineTail
 from tilemesh.runtime.run_directory import RunDirectory
@@ -28,6 +29,10 @@ class PlannedFrames:
 
     def render_frame(self, node_id: int, index: int, noisy: bool) -> SensorFrame:
         return self._world.render_frame(node_id, index, noisy)
+
+    def get_pose(self, node_id: int, index: int) -> tuple[FloatArray, FloatArray]:
+        """Return the true position and rotation of a frame."""
+        return self._world.flight_plan.flights[node_id].get_pose(self.times_s[node_id][index])
 
 
 class LoggedFrames(PlannedFrames):
@@ -61,3 +66,9 @@ class LoggedFrames(PlannedFrames):
         if node_id not in self._captures:
             return super().render_frame(node_id, index, noisy)
         return self._captures[node_id][index].render_frame(*self._sources[node_id], noisy)
+
+    def get_pose(self, node_id: int, index: int) -> tuple[FloatArray, FloatArray]:
+        if node_id not in self._captures:
+            return super().get_pose(node_id, index)
+        capture = self._captures[node_id][index]
+        return np.array(capture.position), compute_rotation(capture.yaw_rad)

@@ -56,7 +56,7 @@ class TabletScorer:
 
     def _score_lost_map(self, path: Path) -> None:
         """Keep the samples whose whole interval precedes the loss, so that none hides it."""
-        (lost_at, views), scorer = read_lost_map(path), self._create_scorer()
+        (lost_at, views, _), scorer = read_lost_map(path), self._create_scorer()
         scorer.decode_updates(views, self._decode_view)
         scorer.sample_until(until_s := lost_at - SAMPLE_INTERVAL_S)
         self._earlier_samples = [sample for sample in scorer.samples if sample.t <= until_s]

@@ -40,6 +40,7 @@ class Section(IntEnum):
     OPEN_HOLES = 8
     DOUBTED_CELLS = 9
     VERIFICATION = 16
+    FINDINGS = 17
 
 
 def join_sections(sections: Mapping[Section, bytes]) -> bytes:

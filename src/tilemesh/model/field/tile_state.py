@@ -26,12 +26,14 @@ from tilemesh.model.field.cell_sets import (
 )
 from tilemesh.model.field.layout import CELL_COUNT, MAX_DISTANCE, MAX_SITES, PATCH_COUNT, SITE_COUNT
 from tilemesh.model.field.patch_grid import sum_weights
+from tilemesh.model.findings.reports import decode_findings
 from tilemesh.model.kernel import Bytes, Integers, Records, Shorts, as_int
 from tilemesh.model.verification.layer import check_records
 from tilemesh.protocol.pose_error import NO_POSE_ERROR, POSE_ERROR_BYTES, PoseError
 
 FORMAT_VERSION: Final = 4
-"""With ticks over 16 bits, a restored view or verdicts. A state has the lowest version for it."""
+"""With ticks over 16 bits, a restored view, verdicts or findings. A state has the lowest
+version for its content."""
 THIN_CELL_VERSION: Final = 3
 """With thin cells, a pose error or a grown table."""
 TIMED_VERSION: Final = 2
@@ -52,6 +54,10 @@ _TICK_COUNT: Final = 5 * CELL_COUNT
 _LOW_TICK_BYTES: Final = 2 * _TICK_COUNT
 _RESTORED_TICK_BYTES: Final = 4
 _LENGTH_BYTES: Final = 2
+_FINDINGS_FLAG: Final = 1 << 15
+"""In the length of the verdicts."""
+_FINDINGS_BLOCK_BYTES: Final = 128
+"""Most changes of the findings then move no later field, which a stored difference would hold."""
 _OBJECT_BYTES: Final = 400
 
 
@@ -79,6 +85,10 @@ def compute_digest(data: bytes) -> int:
     return int.from_bytes(hashlib.blake2b(data, digest_size=4).digest())
 
 
+def _pad_length(length: int) -> int:
+    return length + -length % _FINDINGS_BLOCK_BYTES
+
+
 def _set_version(data: bytes, version: int) -> bytes:
     return version.to_bytes(_VERSION_BYTES, "little") + data[_VERSION_BYTES:]
 
@@ -99,6 +109,8 @@ class TileState:
     """See `restored_views`. In the stored form, it and the third bytes follow `pose_error`."""
     verification: bytes = b""
     """See `verification.layer`. In the stored form it follows those, after its length."""
+    findings: bytes = b""
+    """See `findings.reports`. If present, it follows `verification` in the same way, padded."""
 
     @staticmethod
     def create_blank(min_slot_count: int = SLOT_COUNT) -> "TileState":
@@ -132,8 +144,11 @@ class TileState:
         pose_error = PoseError.from_bytes(read_field(POSE_ERROR_BYTES, THIN_CELL_VERSION))
         restored_tick = int.from_bytes(read_field(_RESTORED_TICK_BYTES, FORMAT_VERSION), "little")
         high_ticks = read_field(_TICK_COUNT, FORMAT_VERSION)
-        verification_bytes = int.from_bytes(read_field(_LENGTH_BYTES, FORMAT_VERSION), "little")
+        length = int.from_bytes(read_field(_LENGTH_BYTES, FORMAT_VERSION), "little")
+        has_findings, verification_bytes = divmod(length, _FINDINGS_FLAG)
         verification = check_records(read_field(verification_bytes, FORMAT_VERSION))
+        length = int.from_bytes(read_field(_LENGTH_BYTES * has_findings, FORMAT_VERSION), "little")
+        decode_findings(findings := read_field(_pad_length(length), FORMAT_VERSION)[:length])
         state = TileState(
             _set_version(table_data, _UNTIMED_VERSION),
             hash_table.parse_table(stream.read()),
@@ -142,6 +157,7 @@ class TileState:
             pose_error,
             restored_tick,
             verification,
+            findings,
         )
         table = state.table
         if not _are_entries_valid(table["keys"], table["features"]):
@@ -159,11 +175,16 @@ class TileState:
         if version >= FORMAT_VERSION:
             fields.append(self.restored_tick.to_bytes(_RESTORED_TICK_BYTES, "little"))
             fields.append(ticks[_LOW_TICK_BYTES:])
-            fields += len(self.verification).to_bytes(_LENGTH_BYTES, "little"), self.verification
+            length = len(self.verification) + _FINDINGS_FLAG * bool(self.findings)
+            fields += length.to_bytes(_LENGTH_BYTES, "little"), self.verification
+        if length := len(self.findings):
+            fields.append(length.to_bytes(_LENGTH_BYTES, "little"))
+            fields.append(self.findings.ljust(_pad_length(length), b"\0"))
         return b"".join([*fields, self.appearance])
 
     def _select_version(self) -> int:
-        if self.restored_tick or self.verification or len(self.ticks) > _LOW_TICK_BYTES:
+        has_layers = self.verification or self.findings
+        if self.restored_tick or has_layers or len(self.ticks) > _LOW_TICK_BYTES:
             return FORMAT_VERSION
         if self.thin_cells or self.pose_error != NO_POSE_ERROR or self.slot_count > SLOT_COUNT:
             return THIN_CELL_VERSION
@@ -226,7 +247,9 @@ class TileState:
     @property
     def nbytes(self) -> int:
         return (
-            sum(map(len, (self.data, self.ticks, self.appearance, self.verification)))
+            sum(
+                map(len, (self.data, self.ticks, self.appearance, self.verification, self.findings))
+            )
             + _OBJECT_BYTES
         )
 

@@ -40,6 +40,7 @@ from tilemesh.model.field.site_codes import (
     dequantize_patch,
 )
 from tilemesh.model.field.tile_state import FINE_KEY_OFFSET, TileState, compute_digest
+from tilemesh.model.findings.reports import decode_findings
 from tilemesh.model.kernel import Bytes, Codes, Shorts, as_int
 from tilemesh.model.verification import layer as verdicts
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS
@@ -54,6 +55,8 @@ _UPGRADE_SHARE: Final = 0.05
 """What the same patch at a higher quality is worth, relative to a new patch."""
 _RETRACTION_FACTOR: Final = 16
 """What a removed patch or free cell is worth, relative to a new one: the reader's map is wrong."""
+_REPORT_GAIN_M2: Final = 8.0
+"""A new report of a person travels like this much new surface, in case its alert was lost."""
 _OBJECT_BYTES: Final = 150
 
 
@@ -67,6 +70,8 @@ class TileView:
     """Those of the state at `Quality.GEOMETRY`, on which scouts vote; otherwise none."""
     verification: bytes = b""
     """See `verification.layer.unpack_values`."""
+    findings: bytes = b""
+    """As in the state."""
 
     @property
     def cells(self) -> Bytes:
@@ -79,7 +84,7 @@ class TileView:
         data = bytes([self.quality]) + self.codes.data + step + self.appearance.data
         if self.thin_cells:
             data += self.thin_cells.to_bytes(CELL_SET_BYTES, "little")
-        return compute_digest(data + self.verification)
+        return compute_digest(data + self.verification + self.findings)
 
     @property
     def nbytes(self) -> int:
@@ -87,6 +92,7 @@ class TileView:
             len(self.codes.data)
             + len(self.appearance.data)
             + len(self.verification)
+            + len(self.findings)
             + _OBJECT_BYTES
         )
 
@@ -125,7 +131,11 @@ def measure_gain(view: TileView, reference: TileView) -> float:
             verdicts.mark_verified(held) & ~verdicts.mark_verified(values)
         )
         patch_count += np.count_nonzero(values != held) + _RETRACTION_FACTOR * int(lost_count)
-    return PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(cell_count)
+    gain_m2 = PATCH_AREA_M2 * patch_count + FREE_CELL_AREA_M2 * int(cell_count)
+    if view.findings != reference.findings:
+        reports, held_reports = (decode_findings(v.findings).reports for v in (view, reference))
+        gain_m2 += _REPORT_GAIN_M2 * (not set(reports) <= set(held_reports))
+    return gain_m2
 
 
 def count_revised_cells(view: TileView, reference: TileView) -> int:

@@ -2,8 +2,6 @@
 
 from typing import Final
 
-import numpy as np
-
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest
 from tilemesh.nodes.scout.verification_writer import has_spare_air_time
@@ -43,8 +41,7 @@ class FloorClient:
         remaining_s = context.platform.get_flight_state().remaining_s
         if remaining_s < _TASK_RESERVE_S or context.mesh.get_uplink() is None:
             return
-        index = np.subtract(context.platform.get_position(), grid.origin) // grid.tile_size_m
-        tile = grid.get_tile_id(*index.clip(0, np.subtract(grid.shape, 1)).astype(int).tolist())
+        tile = grid.find_nearest_tile(context.platform.get_position())
         request = FloorRequest(tile, self._assignment_id)
         tablet_id = find_directing_tablet(context)
         context.send_message(now, tablet_id, request, TrafficClass.CONTROL, key="floor")

@@ -3,8 +3,10 @@
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.alert_messages import AlertReceipt
 from tilemesh.nodes.feed_messages import FeedRequest, Sightings
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.person_search import PersonSearch
 from tilemesh.nodes.point_exchange import OfferTable, PointOffer
 from tilemesh.nodes.position_messages import DroneState, PositionBatch
 from tilemesh.nodes.replica.conflicts import answer_conflict_query
@@ -39,6 +41,7 @@ class Replica(MeshNode):
             node_id, plan, self._context.platform, self._context.model, self._mesh, now
         )
         self._feed = Feed(self._context, self._service)
+        self._search = PersonSearch(self._context)
         self._offers = OfferTable(self._context)
         self._coverage = CoverageServer(self._context, self._service)
         self._context.reporter.is_impaired = self._service.is_disk_failing
@@ -53,6 +56,8 @@ class Replica(MeshNode):
             self._context.reporter.handle_message(now, source, message)
         elif isinstance(message, PointOffer):
             self._offers.handle_offer(now, source, message)
+        elif isinstance(message, AlertReceipt):
+            self._search.handle_receipt(source, message)
         elif isinstance(message, ConflictQuery):
             answer_conflict_query(self._context, self._service, now, source, message)
         else:
@@ -62,6 +67,8 @@ class Replica(MeshNode):
         self._enforce_memory_limit()  # One frame can hold dozens of messages.
 
     def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
+        """A replica flies ahead of the scouts, so it reports people. It writes nothing."""
+        self._search.add_frame(now, frame)
         self._enforce_memory_limit()
 
     def _awaits_first_frame(self) -> bool:
@@ -73,6 +80,7 @@ class Replica(MeshNode):
         self._service.poll(now)
         self._coverage.poll(now)
         self._feed.poll(now)
+        self._search.poll(now)
         self._context.reporter.poll(now)
         self._enforce_memory_limit()
 
@@ -93,6 +101,7 @@ class Replica(MeshNode):
             self._mesh.get_deadline(),
             self._service.get_deadline(),
             self._feed.deadline_s,
+            self._search.deadline_s,
             self._context.reporter.deadline_s,
         )
 
@@ -103,6 +112,7 @@ class Replica(MeshNode):
             + self._feed.nbytes
             + self._coverage.nbytes
             + self._offers.nbytes
+            + self._search.nbytes
             + self._context.nbytes
         )
 
@@ -111,5 +121,5 @@ class Replica(MeshNode):
             **super().get_status(),
             **self._service.get_status(),
             "feed": self._feed.get_status(),
-            "is_drained": self._feed.is_drained(),
+            "is_drained": self._feed.is_drained() and self._search.is_drained,
         }

@@ -6,9 +6,11 @@ from functools import partial
 from typing import Any, Final
 
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
+from tilemesh.nodes.alert_messages import AlertReceipt
 from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.coverage_messages import Coverage
 from tilemesh.nodes.mesh_node import MeshNode
+from tilemesh.nodes.person_search import PersonSearch
 from tilemesh.nodes.point_exchange import PointExchange, PointOffer
 from tilemesh.nodes.position_messages import DroneState, PositionBatch
 from tilemesh.nodes.priority_region import PriorityRegion
@@ -16,6 +18,7 @@ from tilemesh.nodes.revalidation_messages import ConflictReply
 from tilemesh.nodes.scout.appearance_writer import AppearanceWriter
 from tilemesh.nodes.scout.backlog import Backlog
 from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.scout.finding_writer import FindingWriter
 from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
@@ -66,6 +69,10 @@ class Scout(MeshNode):
             self._writer.versions,
         )
         self._writer.view_observer = self._verification.record_view
+        self._search = PersonSearch(self._context)
+        self._findings = FindingWriter(
+            self._context, self._evidence.ledger, self._directory, self._writer.versions
+        )
         self._sightings = SightingReporter(
             self._context, self._directory, self._evidence, self._writer, self._revalidator
         )
@@ -86,6 +93,7 @@ class Scout(MeshNode):
         self._revalidator.record_seen_tiles(tiles)
         self._verification.add_frame(now, frame, self._schedule.is_memory_low(now))
         self._sightings.add_frame(now, frame)
+        self._findings.add_searched_cells(now, self._search.add_frame(now, frame))
         self._enforce_memory_limit(now)
 
     def _is_in_transit(self) -> bool:
@@ -118,6 +126,7 @@ class Scout(MeshNode):
                 or self._writer.release_withheld_evidence()
                 or self._verification.release_memory()
                 or appearance.release_memory()
+                or self._findings.release_memory()
             )
             # With a link, the replies in flight may be coded against the bases.
             has_released = has_released or (not self._is_attached and self._writer.evict_base())
@@ -130,6 +139,9 @@ class Scout(MeshNode):
             return
         if isinstance(message, PointOffer):
             self._point_exchange.handle_offer(message)
+            return
+        if isinstance(message, AlertReceipt):
+            self._search.handle_receipt(source, message)
             return
         if isinstance(message, Coverage):
             self._forecast.handle_coverage(now, message)
@@ -146,12 +158,14 @@ class Scout(MeshNode):
         self._writer.handle_message(now, source, message)
         self._appearance.handle_message(now, source, message)
         self._verification.handle_message(now, source, message)
+        self._findings.handle_message(now, source, message)
         self._tick_s = min(self._tick_s, now + _REPLY_TICK_S)
 
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
         self._context.reporter.poll(now)
-        for writer in (self._writer, self._verification, self._appearance):
+        self._findings.add_reports(self._search.poll(now))
+        for writer in (self._findings, self._writer, self._verification, self._appearance):
             if writer.has_replies:
                 writer.process_reply(now)
                 self._enforce_memory_limit(now)
@@ -175,6 +189,8 @@ class Scout(MeshNode):
                 self._revalidate_tiles(now)
             self._verification.poll(now)
             self._verification.start_writes(now, has_permit(self._context))
+            self._findings.poll(now)
+            self._findings.start_writes(now, has_permit(self._context))
             self._sightings.poll(now)
             self._appearance.poll(now)
             self._enforce_memory_limit(now)
@@ -184,10 +200,11 @@ class Scout(MeshNode):
             self._writer.has_replies
             or self._appearance.has_replies
             or self._verification.has_replies
+            or self._findings.has_replies
         ):
             return -math.inf
         deadline_s = min(self._mesh.get_deadline(), self._context.reporter.deadline_s)
-        return min(deadline_s, self._tick_s, self._appearance.training_s)
+        return min(deadline_s, self._tick_s, self._appearance.training_s, self._search.deadline_s)
 
     def get_memory_bytes(self) -> int:
         return (
@@ -201,12 +218,15 @@ class Scout(MeshNode):
             + self._forecast.nbytes
             + self._revalidator.nbytes
             + self._sightings.nbytes
+            + self._search.nbytes
+            + self._findings.nbytes
         )
 
     def get_status(self) -> dict[str, Any]:
         evidence = self._evidence
         has_work = any(map(evidence.has_unwritten_gain, evidence.pending.values()))
         has_work = has_work or not (self._appearance.is_drained and self._verification.is_drained)
+        has_work = has_work or not (self._search.is_drained and self._findings.is_drained)
         if evidence.pending and (localizer := self._context.platform.localizer):
             has_work = has_work or localizer.is_match_pending
         return {
@@ -231,6 +251,7 @@ class Scout(MeshNode):
             self._writer.suspend_writes()
             self._appearance.suspend_writes()
             self._verification.suspend_writes()
+            self._findings.suspend_writes()
 
     def _start_writes(self, now: float) -> None:
         """Start the batches that are due, the one with the most new surface per hop first."""

@@ -20,14 +20,17 @@ class TileReader:
         versions: dict[int, int],
         quality: Quality,
         cache_bytes: int,
+        request_id: int | None = None,
     ) -> None:
-        """All readers of a scout share `versions`."""
+        """All readers of a scout share `versions`. Requests count up from `request_id`."""
         self._context = context
         self._directory = directory
         self._bases = ViewCache(context.model, cache_bytes, decoded_capacity_bytes=0)
         self._versions = versions
         self._quality = quality
-        self._request_id = context.platform.random.getrandbits(31)
+        self._request_id = (
+            context.platform.random.getrandbits(31) if request_id is None else request_id
+        )
 
     @property
     def nbytes(self) -> int:

@@ -8,7 +8,9 @@ from typing import Any, Final
 
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
+from tilemesh.model.findings.reports import decode_findings, read_view_findings
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.alert_messages import AlertReceipt, PersonAlert
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
 from tilemesh.nodes.flight_orders import publish_stored_order
 from tilemesh.nodes.mesh_node import MeshNode
@@ -23,6 +25,7 @@ from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.operator_state import OperatorState
+from tilemesh.nodes.tablet.people import PersonTable
 from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.reconciler import Reconciler
 from tilemesh.nodes.tablet.stalls import StallMonitor
@@ -99,6 +102,8 @@ class Tablet(MeshNode):
         self.operator_state = OperatorState(context, now)
         self._tick_s = self._status_s = self._view_s = now
         self._view_bytes = 0
+        self._receipts: dict[int, AlertReceipt] = {}
+        """By drone, those that await the next commit."""
         self._restarted_at: float | None = None
         if self._store.is_loaded:  # Otherwise the node only reports that failure, and retries.
             self._start_services(now)
@@ -120,6 +125,10 @@ class Tablet(MeshNode):
         self._poses = PoseTable(plan, stored_status)
         self._mesh.raise_shared_value(stored_status.flight_order if stored_status else b"")
         self._changes.add_cells(stored_status.changed_cells if stored_status else {})
+        self._people = PersonTable(stored_status.people if stored_status else ())
+        for row in rows:  # A checkpoint's views are stored while the node is not running.
+            with suppress(MalformedDataError):
+                self._people.add_reports(now, read_view_findings(row.data).reports, is_in_map=True)
         has_unused_disk = stored_status is None and self._store.has_votes
         if not (self._platform.is_launch_boot and has_unused_disk):
             self._start_resync(now)
@@ -180,6 +189,9 @@ class Tablet(MeshNode):
             case OriginQuery() | ChunkRequest() | Chunk():
                 with suppress(sqlite3.Error):  # Requests are repeated.
                     self._checkpoint.handle_message(now, source, message)
+            case PersonAlert():
+                self._people.add_reports(now, message.reports)
+                self._receipts[source], self._status_s = AlertReceipt(message.next_serial), now
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
@@ -214,6 +226,7 @@ class Tablet(MeshNode):
         if now >= self._status_s:
             self._store_status(now)
         self._store.sync()
+        self._send_receipts(now)
         if (priority_tiles := self._requested_priority_tiles) is not self._priority_tiles:
             self._priority_tiles = priority_tiles
             self._feed.set_priority_tiles(priority_tiles)
@@ -253,8 +266,16 @@ class Tablet(MeshNode):
         self._changes.read_registers(state.client.registers)
         if state.has_read_all:  # Otherwise it would repeat what the holders have.
             self._changes.write_registers(state.client.registers, state.writer)
+            self._people.exchange_numbers(
+                now, state.client, state.writer, is_directing=self._is_directing
+            )
         state.poll(now)
         publish_stored_order(self._mesh, self._context.plan, state.client.registers)
+
+    def _send_receipts(self, now: float) -> None:
+        receipts, self._receipts = self._receipts, {}
+        for drone, receipt in () if self._store.failure else receipts.items():
+            self._context.send_message(now, drone, receipt, TrafficClass.CONTROL, key="people")
 
     def _list_unverified_tiles(self) -> list[int]:
         return sorted(tile for feed in self._feed.feeds.values() for tile in feed.unverified_tiles)
@@ -332,6 +353,7 @@ class Tablet(MeshNode):
         self._store.append_view(now, coded.tile, entry.name, entry.data)
         record_read(self._context.platform, coded, view)
         self._feed.permits.record_area(coded.tile, view.evidence)
+        self._people.add_reports(now, decode_findings(view.findings).reports, is_in_map=True)
         self._record_view(coded.tile, view)
 
     def _record_cells(self, now: float, tile: int, view: TileView) -> None:
@@ -383,6 +405,7 @@ class Tablet(MeshNode):
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
                 flight_order=self._mesh.get_shared_value(),
+                people=list(self._people.candidates),
                 archive=self._archiver.get_status(self._reconciler.count_missing_tiles()),
             )
         )

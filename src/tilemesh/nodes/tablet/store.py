@@ -17,6 +17,7 @@ from typing import Annotated, Any, Final, NamedTuple
 import msgspec
 
 from tilemesh.nodes.tablet.earlier_statuses import upgrade_status
+from tilemesh.nodes.tablet.people import PersonCandidate
 from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.messages import Quality
@@ -199,6 +200,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """None without `MissionPlan.radio_time_s`."""
     flight_order: bytes = b""
     """The code of the latest `IssuedOrder` that the tablet has heard or sent."""
+    people: list[PersonCandidate] = []
 
     def enter_sortie(self, layout: MapLayout, shard_count: int) -> "SwarmStatus":
         """Of an earlier sortie's status, keep only what is about the map."""
@@ -212,6 +214,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
             tile_uncertainties=self.tile_uncertainties,
             changed_cells=self.changed_cells,
             tile_times=self.tile_times,
+            people=self.people,
         )
 
 
@@ -334,6 +337,13 @@ class TabletStore:
         with closing(self._database.execute(query, (at_s,))) as rows:
             value = next((row[1] for row in rows if _is_intact(row[:2], *row[2:])), None)
         return None if value is None else _decode_status(value)
+
+    def read_statuses(self) -> Iterator[SwarmStatus]:
+        """Yield the intact statuses, the oldest first."""
+        columns = f"CAST(t AS REAL), CAST(value AS BLOB), {self._checksum_column}"
+        for row in self._database.execute(f"SELECT {columns} FROM statuses ORDER BY t"):
+            if _is_intact(row[:2], *row[2:]):
+                yield _decode_status(row[1])
 
 
 def check_database(database: sqlite3.Connection) -> None:

@@ -146,6 +146,11 @@ class RegisterClient:
             if session.has_lease(now)
         )
 
+    def is_saved(self, now: float, write_id: bytes) -> bool:
+        """As `state.saved_ids`, for all namespaces."""
+        sessions = self._select_sessions(now, lambda s: _is_read(s) and write_id in s.held_ids)
+        return self._has_quorum(now, sessions, self.configurations)
+
     def list_silent_members(self, now: float) -> list[int]:
         answering_ids = {n for n, session in self._sessions.items() if session.has_lease(now)}
         return sorted({n for c in self.configurations for n in c.members} - answering_ids)

@@ -29,7 +29,9 @@ class Namespace(IntEnum):
     MARKER = 3
     MARKER_NUMBER = 4
     SITE = 5
+    FINDING_STATE = 8
     CHANGED_CELLS = 129
+    PERSON_NUMBER = 130
 
     def create_key(self, name: bytes = b"") -> bytes:
         return bytes([self]) + name

@@ -65,13 +65,14 @@ def _normalize_text(text: str) -> str:
     return text
 
 
+Author = Annotated[str, Field(max_length=MAX_AUTHOR_LENGTH), AfterValidator(_normalize_text)]
+
+
 class MarkerContent(ApiModel):
     kind: MarkerKind = "note"
     text: Annotated[str, Field(max_length=MAX_TEXT_LENGTH), AfterValidator(_normalize_text)] = ""
     """Plain text, stored and shown verbatim."""
-    author: Annotated[str, Field(max_length=MAX_AUTHOR_LENGTH), AfterValidator(_normalize_text)] = (
-        ""
-    )
+    author: Author = ""
     """A person or a team. Default: the tablet's name."""
 
 
@@ -147,8 +148,8 @@ ConfirmationDependency = Annotated[_Confirmation, Depends()]
 _CheckedMarkerId = Annotated[int, Depends(_check_marker_id)]
 
 
-def _get_author(tablet_map: TabletMap, content: MarkerContent) -> str:
-    return content.author.strip() or tablet_map.annotations.directory.resolve().name
+def get_author(tablet_map: TabletMap, author: str) -> str:
+    return author.strip() or tablet_map.annotations.directory.resolve().name
 
 
 @router.get("/markers", dependencies=[Depends(_check_completeness)])
@@ -179,7 +180,7 @@ async def add_marker(
         marker.kind,
         marker.text,
         idempotency_key,
-        _get_author(tablet_map, marker),
+        get_author(tablet_map, marker.author),
     )
 
     def is_saved() -> bool:
@@ -207,7 +208,7 @@ async def update_marker(
         if not update.position:
             raise ValueError(f"a move to floor {update.floor} requires a position")
     fields = update.model_dump(exclude_none=True, exclude_unset=bool(update.position))
-    fields["author"] = _get_author(tablet_map, update)
+    fields["author"] = get_author(tablet_map, update.author)
     writes = await run_in_threadpool(tablet_map.annotations.update_marker, marker_id, **fields)
     if not writes:
         raise HTTPException(404, f"marker {marker_id} does not exist")

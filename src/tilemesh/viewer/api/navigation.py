@@ -53,6 +53,8 @@ class Plan(ApiModel):
     """Values of the layout's legend."""
     verified: str
     """1 where a scout has verified the walkable floor, and 0 where it is only mapped or none."""
+    searched: str
+    """1 where a detector has seen the walkable floor from near enough to find a person on it."""
     headroom_dm: str
     """A lower bound of the open height above a walkable surface, rounded down; otherwise 0."""
     elevation_dm: str
@@ -134,6 +136,7 @@ def get_plan(
         pixel_m=plan.pixel_m,
         spaces=_encode_raster(plan.spaces),
         verified=_encode_raster(plan.is_verified),
+        searched=_encode_raster(tablet_map.mark_searched(snapshot, plan)),
         headroom_dm=_encode_raster(np.clip(plan.headroom_m * 10, 0, 255).astype(np.uint8)),
         elevation_dm=_encode_raster(
             np.clip(plan.elevation_m * 10, -127, 127).round().astype(np.int8)

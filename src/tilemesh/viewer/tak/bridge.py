@@ -1,4 +1,4 @@
-"""Polls a tablet's HTTP API, and keeps a TAK server's copy of its markers and drones current."""
+"""Polls a tablet's HTTP API, and keeps a TAK server's copy of its items current."""
 
 import http.client
 import logging
@@ -51,18 +51,21 @@ class TabletReader:
         self._opener.addheaders = [("Authorization", f"Bearer {token}")]
 
     def read_items(self) -> tuple[list[events.Item], bool]:
-        """Return the items, and whether markers may be missing from them."""
+        """Return the items, and whether some may be missing from them."""
         site = self._fetch("site", _Site)[0].georeference
         if site is None:
             raise ValueError("the map has no coordinates yet; see docs/coordinates.md")
         status = self._fetch("status?accepts_rollback=true", _Status)[0]
         markers, is_partial = self._fetch("markers", list[Marker])
+        people, lacks_people = self._fetch("findings?kind=person", list[events.Finding])
+        voids = self._fetch("findings?kind=void&state=confirmed", list[events.Finding])[0]
         prefix, drones = f"tilemesh-{status.mission_id}", [] if status.has_ended else status.drones
         items = [
             *events.iterate_marker_items(prefix, site, markers),
+            *events.iterate_finding_items(prefix, site, people + voids),
             *events.iterate_drone_items(prefix, site, drones),
         ]
-        return items, is_partial
+        return items, is_partial or lacks_people
 
     def _fetch(self, path: str, answer_type: type[_T]) -> tuple[_T, bool]:
         with self._opener.open(f"{self._api_url}/{path}", timeout=_TIMEOUT_S) as response:
@@ -135,7 +138,7 @@ def forward_items(reader: TabletReader, connection: TakConnection) -> str:
     except OSError as error:
         connection.close()
         return f"Waiting for the TAK server: {error}"
-    return "Sending markers and drones to the TAK server"
+    return "Sending markers, findings and drones to the TAK server"
 
 
 def run_bridge(reader: TabletReader, connection: TakConnection) -> NoReturn:

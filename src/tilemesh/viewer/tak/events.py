@@ -1,4 +1,4 @@
-"""Markers and drones as Cursor-on-Target 2.0 events."""
+"""Markers, findings and drones as Cursor-on-Target 2.0 events."""
 
 from collections.abc import Iterator, Sequence
 from datetime import datetime, timedelta
@@ -9,6 +9,7 @@ import msgspec
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.exports.xml_text import replace_non_xml_characters
+from tilemesh.viewer.findings.records import STATE_LABELS, FindingKind, FindingState
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
 
@@ -16,6 +17,8 @@ _UNKNOWN: Final = "9999999.0"
 """Of a height or an error."""
 _MARKER_TYPES: Final = {"victim": "a-n-G", "hazard": "a-u-G", "note": "b-m-p-s-m"}
 """A neutral and an unknown ground unit, and a spot marker."""
+_UNCONFIRMED_TYPE: Final = "a-p-G"
+"""A ground unit whose identity is pending."""
 _DRONE_TYPE: Final = "a-f-A-C-H"
 """A friendly civil rotorcraft."""
 _DELETION_TYPE: Final = "t-x-d-d"
@@ -31,6 +34,18 @@ class Drone(msgspec.Struct):
     floor: int
     is_recent: bool
     is_verified: bool
+
+
+class Finding(msgspec.Struct):
+    """The part of `api/findings` that an event needs."""
+
+    id: str
+    label: str
+    kind: FindingKind
+    floor: int
+    position: Vector
+    summary: str
+    state: FindingState
 
 
 class Item(NamedTuple):
@@ -62,6 +77,24 @@ def iterate_marker_items(
                 _convert_position(site, version.position),
                 _MARKER_LIFETIME_S,
             )
+
+
+def iterate_finding_items(
+    prefix: str, site: Georeference, findings: Sequence[Finding]
+) -> Iterator[Item]:
+    """A person is a pending ground unit until confirmed, and then a victim."""
+    for finding in (finding for finding in findings if finding.state != "rejected"):
+        is_confirmed = finding.state == "confirmed"
+        person_type = _MARKER_TYPES["victim"] if is_confirmed else _UNCONFIRMED_TYPE
+        yield Item(
+            f"{prefix}-{finding.id}",
+            person_type if finding.kind == "person" else _MARKER_TYPES["note"],
+            "h-g-i-g-o" if is_confirmed else "m-f",
+            f"{finding.label}{'' if is_confirmed else '?'}, floor {finding.floor}",
+            f"{STATE_LABELS[finding.state]}. {finding.summary}",
+            _convert_position(site, finding.position),
+            _MARKER_LIFETIME_S,
+        )
 
 
 def iterate_drone_items(prefix: str, site: Georeference, drones: Sequence[Drone]) -> Iterator[Item]:

@@ -1,6 +1,6 @@
-"""Positions the targets, human figures and bay numbers of a textured building.
+"""Positions the targets, human figures, bay numbers and thermal decoys of a textured building.
 
-Decals change no geometry. Targets and figures are uniform, by area, over the flat walls and decks
+Decals change no geometry. Targets, figures and decoys are uniform, by area, over the flat faces
 that the first sweep sees.
 """
 
@@ -19,7 +19,7 @@ from tilemesh.scenario.schema import Scenario, SensorSection
 from tilemesh.world.arrays import FloatArray, convert_to_vector
 from tilemesh.world.building import Building
 from tilemesh.world.motion.flight import Flight
-from tilemesh.world.parking import decal_images
+from tilemesh.world.parking import decal_images, heat_images
 from tilemesh.world.parking.layout import SLAB_M, Layout, plan_layout
 from tilemesh.world.parking.primitives import RASTER_M, Material
 from tilemesh.world.raycast import RayCaster
@@ -30,6 +30,7 @@ MIN_TARGETS_PER_FLOOR: Final = 3
 
 _FIGURES_PER_FLOOR: Final = 2
 _DECAL_STREAM: Final = 5
+_HEAT_STREAM: Final = 46
 _CELL_M: Final = 0.5
 _ATTEMPTS_PER_DECAL: Final = 200
 _PROBE_M: Final = 0.1
@@ -55,9 +56,15 @@ def add_decals(
     builder, sampler = _DecalBuilder(building), _PlacementSampler(building, scenario.sensor, sweep)
     area_share = section.width_m * section.depth_m / FLOOR_AREA_PER_TARGET_M2
     target_count, targets, figures = max(MIN_TARGETS_PER_FLOOR, round(area_share)), [], []
+    heat_builder, figure_floors = _DecalBuilder(building), []
+    heat_random = np.random.default_rng([scenario.seed, _HEAT_STREAM])
 
     def sample_placements(
-        floor: int, materials: list[Material], size_m: tuple[float, float], count: int
+        floor: int,
+        materials: list[Material],
+        size_m: tuple[float, float],
+        count: int,
+        random: np.random.Generator = random,
     ) -> Iterator[_Placement]:
         candidates = sampler.sample_candidates(floor, materials, size_m, random)
         free = filter(builder.is_free, islice(candidates, count * _ATTEMPTS_PER_DECAL))
@@ -74,8 +81,22 @@ def add_decals(
             floor, [Material.SLAB], decal_images.FIGURE_SIZE_M, _FIGURES_PER_FLOOR
         ):
             figures.append(convert_to_vector(placement.center))
-            builder.add_decal(placement, decal_images.draw_figure(random))
+            image = decal_images.draw_figure(random)
+            if scenario.sensor.thermal:
+                image, heat_image = heat_images.cover_figure(image, heat_random)
+                heat_builder.add_decal(placement, heat_image)
+                figure_floors.append(floor)
+            builder.add_decal(placement, image)
     _add_bay_numbers(builder, plan_layout(section))
+    for index, floor in enumerate(figure_floors):
+        range_c = heat_images.HOT_RANGE_C if index % 2 else heat_images.BODY_RANGE_C
+        for decoy in heat_images.sample_decoys(index, heat_random):
+            placements = sample_placements(floor, decoy.materials, decoy.size_m, 1, heat_random)
+            if free_placement := next(placements, None):
+                image, heat_image = decoy.draw_images(heat_random.uniform(*range_c))
+                builder.add_decal(free_placement, image)
+                heat_builder.add_decal(free_placement, heat_image)
+                break
     warnings = building.warnings
     if len(targets) < (expected_count := target_count * section.floors):
         warnings += (
@@ -84,6 +105,7 @@ def add_decals(
     return replace(
         building,
         decals=builder.build_decals(),
+        heat_decals=heat_builder.build_decals() if figure_floors else None,
         figures=tuple(figures),
         targets=tuple(targets),
         warnings=warnings,
@@ -149,7 +171,7 @@ class _PlacementSampler:
         triangles = self._triangles[(self._floors == floor) & np.isin(self._materials, materials)]
         extents_m2 = np.abs(compute_area_vectors(triangles))
         areas_m2 = np.cumsum(extents_m2.max(axis=1) * (np.count_nonzero(extents_m2, axis=1) == 1))
-        while True:
+        while areas_m2.any():
             face = np.searchsorted(areas_m2, random.uniform(0, areas_m2[-1]), side="right")
             axis, angle = extents_m2[face].argmax(), random.uniform(0, 2 * math.pi)
             tangents = np.eye(3)[[(axis + 1) % 3, (axis + 2) % 3]]

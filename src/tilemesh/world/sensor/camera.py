@@ -1,4 +1,4 @@
-"""A simulated colour and depth camera with square pixels."""
+"""A simulated colour and depth camera with square pixels, and its thermal camera."""
 
 import math
 
@@ -14,6 +14,7 @@ from tilemesh.scenario.schema import SensorSection
 from tilemesh.world.arrays import FloatArray, IndexArray
 from tilemesh.world.building import Building
 from tilemesh.world.sensor.raster import Rasterizer
+from tilemesh.world.sensor.thermal import RayHits, ThermalCamera, select_ray_section
 from tilemesh.world.textures.sampling import sample_true_colors
 
 
@@ -50,9 +51,11 @@ def unproject_frame(frame: SensorFrame) -> tuple[NDArray[np.float32], NDArray[np
 class Sensor:
     """Renders frames of one building from any pose."""
 
-    def __init__(self, building: Building, section: SensorSection) -> None:
+    def __init__(
+        self, building: Building, section: SensorSection, rasterizer: Rasterizer | None = None
+    ) -> None:
         self.section = section
-        self.rasterizer = Rasterizer(building)
+        self.rasterizer = rasterizer or Rasterizer(building)
         self._intrinsics = compute_intrinsics(section)
         ray_lengths = compute_ray_lengths(section.width, section.height, self._intrinsics)
         self._min_inverse_depth = (ray_lengths / section.range_m).astype(np.float32)
@@ -61,20 +64,29 @@ class Sensor:
         # Index -1, a miss, selects the black last row.
         colors = building.face_colors[self.rasterizer.face_indices]
         self._colors = np.concatenate([colors, np.zeros((1, 3), np.uint8)])
+        ray_section = select_ray_section(section) if section.thermal else section
+        self._thermal = ThermalCamera(building, ray_section)
+        self._ray_sensor = (
+            None if ray_section == section else Sensor(building, ray_section, self.rasterizer)
+        )
+        """Casts the thermal camera's rays, if this one has too few."""
 
     def render_frame(
         self, position: ArrayLike, rotation: ArrayLike, random: np.random.Generator | None = None
     ) -> SensorFrame:
-        """Return the frame at the true pose; `random` adds the errors of a single frame."""
+        """Return the frame at the true pose; `random` adds a frame's errors and a thermal image."""
         section = self.section
         position = np.array(position, dtype=np.float64)
         rotation = np.array(rotation, dtype=np.float64, order="C")
-        inverse_depth = self._min_inverse_depth.copy()
-        hits = self.rasterizer.rasterize(
-            position, rotation, self._intrinsics[0], section.range_m, inverse_depth
-        )
-        depth = np.reciprocal(inverse_depth)
-        color = self._shade_pixels(hits, depth, position, rotation)
+        hits, depth = self._rasterize(position, rotation)
+        color, thermal = self._shade_pixels(hits, depth, position, rotation), None
+        if random is not None and section.thermal:
+            ray_hits = (
+                self._ray_sensor._cast_rays(position, rotation)
+                if self._ray_sensor
+                else self._list_hits(hits, depth, position, rotation)
+            )
+            thermal = self._thermal.render_image(ray_hits, random.spawn(1)[0])
         depth[hits < 0] = np.inf
         if random is not None:
             noise, position_error_m, error_rad = self.draw_noise(random)
@@ -84,7 +96,42 @@ class Sensor:
                 rotation @= Rotation.from_rotvec(error_rad).as_matrix()
             if section.dropout or section.outliers:
                 self._corrupt_pixels(depth, random)
-        return SensorFrame(depth, color, position, rotation, self._intrinsics, section.range_m)
+        intrinsics = self._intrinsics
+        return SensorFrame(depth, color, position, rotation, intrinsics, section.range_m, thermal)
+
+    def count_figure_pixels(
+        self, position: ArrayLike, rotation: ArrayLike, figures: FloatArray, index: int
+    ) -> float:
+        """Return how many thermal pixels the uncovered part of `figures[index]` fills."""
+        hits = (self._ray_sensor or self)._cast_rays(
+            np.array(position, np.float64), np.array(rotation, np.float64, order="C")
+        )
+        is_own = np.square(hits.points[:, None] - figures).sum(axis=2).argmin(axis=1) == index
+        return self._thermal.count_figure_pixels(RayHits(*(item[is_own] for item in hits)))
+
+    def _rasterize(
+        self, position: FloatArray, rotation: FloatArray
+    ) -> tuple[NDArray[np.int32], NDArray[np.float32]]:
+        inverse_depth = self._min_inverse_depth.copy()
+        hits = self.rasterizer.rasterize(
+            position, rotation, self._intrinsics[0], self.section.range_m, inverse_depth
+        )
+        return hits, np.reciprocal(inverse_depth)
+
+    def _cast_rays(self, position: FloatArray, rotation: FloatArray) -> RayHits:
+        return self._list_hits(*self._rasterize(position, rotation), position, rotation)
+
+    def _list_hits(
+        self,
+        hits: NDArray[np.int32],
+        depth: NDArray[np.float32],
+        position: FloatArray,
+        rotation: FloatArray,
+    ) -> RayHits:
+        faces = self.rasterizer.face_indices
+        return RayHits(
+            *_list_hits(hits.ravel(), depth.ravel(), self._rays, position, rotation, faces)
+        )
 
     def draw_noise(
         self, random: np.random.Generator
@@ -107,14 +154,7 @@ class Sensor:
         """Return the true colour at each pixel's centre; black for a miss."""
         if self._building.texture is None:
             return self._colors.take(hits, axis=0)
-        pixels, faces, points = _list_hits(
-            hits.ravel(),
-            depth.ravel(),
-            self._rays,
-            position,
-            rotation,
-            self.rasterizer.face_indices,
-        )
+        pixels, faces, points = self._list_hits(hits, depth, position, rotation)
         colors = np.zeros((*hits.shape, 3), np.uint8)
         # As 3-byte items, the pixels are copied whole.
         colors.view("V3").put(pixels, sample_true_colors(self._building, faces, points).view("V3"))

@@ -26,7 +26,7 @@ def sample_true_colors(
     weights = compute_corner_weights(building.vertices, building.faces, face_indices, points)
     colors = sample_texture(building.texture, face_indices, weights)
     if building.decals:
-        _blend_decals(building.decals, points, colors)
+        blend_decals(building.decals, points, colors)
     return colors
 
 
@@ -53,7 +53,7 @@ def sample_texture(
 
 
 @compile_kernel(fastmath=True)
-def _blend_decals(decals: Decals, points: NDArray[np.float32], colors: Pixels) -> None:
+def blend_decals(decals: Decals, points: NDArray[np.float32], colors: Pixels) -> None:
     (texels, layouts), image_indices, transforms, cells, cell_m = decals
     local = np.empty(3)
     for index in range(len(points)):

@@ -1,5 +1,6 @@
-"""A floor's plan, markers and routes as shapes in local coordinates, in the order of drawing."""
+"""A floor's plan, markers, findings and routes as shapes in local coordinates, in drawing order."""
 
+import dataclasses
 from collections.abc import Iterator
 from typing import Any, Final, NamedTuple
 
@@ -9,6 +10,7 @@ from matplotlib.colors import to_hex, to_rgba_array
 from numpy.typing import NDArray
 
 from tilemesh.viewer.exports.content import ExportContent
+from tilemesh.viewer.findings.records import KIND_COLORS, Finding
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, WALKABLE_SPACES, FloorPlan, Space
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index
@@ -19,12 +21,16 @@ from tilemesh.viewer.tablet_map import RouteRequest
 
 _MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57d0"}
 _ENTRANCE_COLOR: Final = "#000000"
+_REJECTED_COLOR: Final = "#8d949e"
 _ROUTE_COLOR: Final = "#008a3c"
 _STRETCH_STYLES: Final = {
     "unverified_stretches": ("unverified", "Floor not verified", "#8a6d1f"),
     "hazard_stretches": ("hazard", "Past a hazard", "#b85300"),
     "drop_stretches": ("drop", "Beside a drop", "#b3121f"),
 }
+
+
+_Target = Marker | Finding
 
 
 class Feature(NamedTuple):
@@ -66,7 +72,8 @@ def iterate_area_classes(plan: FloorPlan) -> Iterator[AreaClass]:
 
 def list_layers(content: ExportContent) -> list[Layer]:
     tablet_map, snapshot = content.map, content.snapshot
-    routes = _find_routes(content)
+    findings = tablet_map.list_findings(snapshot)
+    routes = _find_routes(content, findings)
     layers = []
     for floor in content.floors_and_decks:
         base = tablet_map.floors[floor.index]
@@ -74,6 +81,9 @@ def list_layers(content: ExportContent) -> list[Layer]:
         if not floor.deck:
             features += (f for item in routes for f in _iterate_route_parts(content, floor, *item))
             features += _iterate_points(content, floor, dict(routes))
+            features += (
+                _describe_finding(f, dict(routes)) for f in findings if f.floor == floor.index
+            )
         for feature in features:
             feature.properties.update(floor=floor.index, level_m=round(floor.level_m, 2))
         deck = f", deck at +{floor.level_m - base.level_m:.1f} m" * (floor.deck > 0)
@@ -90,13 +100,18 @@ def convert_to_wgs84(georeference: Georeference, geometry: shapely.Geometry) -> 
     return shapely.force_2d(converted) if georeference.height_m is None else converted
 
 
-def _find_routes(content: ExportContent) -> list[tuple[Marker, Route]]:
-    """Return a person's route from the entrance to each victim, also of the other floors."""
+def _find_routes(content: ExportContent, findings: list[Finding]) -> list[tuple[_Target, Route]]:
+    """Return a person's route from the entrance to each victim, person and confirmed void.
+
+    They include those of the other floors, which may cross an exported one.
+    """
     markers = [v for m in content.map.annotations.read_markers() for v in m.list_versions()]
+    requests: list[tuple[_Target, RouteRequest]] = [
+        *((m, RouteRequest(m.floor, *m.position)) for m in markers if m.kind == "victim"),
+        *((f, RouteRequest(f.floor, *f.approach)) for f in findings if f.is_actionable),
+    ]
     return [
-        (m, content.map.answer_route(content.snapshot, RouteRequest(m.floor, *m.position)))
-        for m in markers
-        if m.kind == "victim"
+        (item, content.map.answer_route(content.snapshot, request)) for item, request in requests
     ]
 
 
@@ -122,7 +137,7 @@ def _trace_outline(mask: NDArray[np.bool_]) -> shapely.Geometry:
 
 
 def _iterate_route_parts(
-    content: ExportContent, floor: Floor, marker: Marker, route: Route
+    content: ExportContent, floor: Floor, target: _Target, route: Route
 ) -> Iterator[Feature]:
     """Yield the moves that begin or end on `floor`, and then those that need a warning."""
     if len(route.points) < 2:
@@ -131,11 +146,11 @@ def _iterate_route_parts(
     is_on_floor = (floors[:-1] == floor.index) | (floors[1:] == floor.index)
     moves = np.stack([route.points[:-1], route.points[1:]], axis=1)
     properties = {
-        "marker_id": marker.id,
+        "finding_id" if isinstance(target, Finding) else "marker_id": target.id,
         "length_m": round(route.length_m, 1),
         "is_verified": route.is_verified,
     }
-    name = f"Route to {marker.label}" + ", past a hazard" * bool(route.hazards)
+    name = f"Route to {target.label}" + ", past a hazard" * bool(route.hazards)
     parts = [({"type": "route"}, name, _ROUTE_COLOR, is_on_floor)]
     for key, (warning, label, color) in _STRETCH_STYLES.items():
         is_marked = np.zeros(len(moves), bool)
@@ -149,7 +164,7 @@ def _iterate_route_parts(
 
 
 def _iterate_points(
-    content: ExportContent, floor: Floor, routes: dict[Marker, Route]
+    content: ExportContent, floor: Floor, routes: dict[_Target, Route]
 ) -> Iterator[Feature]:
     layout = content.map.layout
     if find_floor_index(layout, layout.entrance[2]) == floor.index:
@@ -164,3 +179,16 @@ def _iterate_points(
             properties["no_route"] = REASON_MESSAGES[route.reason]
         point = shapely.Point(marker.position)
         yield Feature(marker.label, _MARKER_COLORS[marker.kind], point, properties)
+
+
+def _describe_finding(finding: Finding, routes: dict[_Target, Route]) -> Feature:
+    """Its evidence is flat, since a table of attributes has no nesting."""
+    names = "label", "kind", "number", "state", "author", "decided_s", "is_saved", "is_actionable"
+    properties = {"type": "finding", "finding_id": finding.id, "text": finding.summary}
+    properties |= {name: getattr(finding, name) for name in names}
+    evidence = dataclasses.asdict(finding.evidence) if finding.evidence else {}
+    properties |= {name: value for name, value in evidence.items() if name != "drones"}
+    if (route := routes.get(finding)) and route.reason:
+        properties["no_route"] = REASON_MESSAGES[route.reason]
+    color = _REJECTED_COLOR if finding.state == "rejected" else KIND_COLORS[finding.kind]
+    return Feature(finding.title, color, shapely.Point(finding.position), properties)

@@ -40,7 +40,7 @@ def write_geotiffs(content: ExportContent, path: Path) -> None:
         image = _color_plan(plan).transform(
             (width, height), Image.Transform.AFFINE, coefficients.tolist()
         )
-        for feature in (f for f in layer.features if f.properties["type"] != "area"):
+        for feature in filter(_is_drawn, layer.features):
             _draw_feature(ImageDraw.Draw(image), feature, georeference, top_left_m, pixel_m)
         metadata = content.create_metadata(layer.floor.index) | {"warnings": layer.warnings}
         if layer.floor.deck:
@@ -53,6 +53,12 @@ def write_geotiffs(content: ExportContent, path: Path) -> None:
         }
         floor_path = path.with_stem(get_floor_stem(content, path, layer.floor))
         image.save(floor_path, "TIFF", compression="tiff_adobe_deflate", tiffinfo=tags)
+
+
+def _is_drawn(feature: Feature) -> bool:
+    """An image cannot hide the labels of the other findings, which would cover its plan."""
+    properties = feature.properties
+    return bool(properties["type"] != "area" and properties.get("is_actionable", True))
 
 
 def _color_plan(plan: FloorPlan) -> Image.Image:

@@ -26,6 +26,8 @@ def write_kml(content: ExportContent, path: Path) -> None:
         _add_header(folder, layer.name, index == 0, layer.warnings)
         for feature in layer.features:
             is_visible = index == 0 or feature.properties["type"] == "marker"
+            if feature.properties["type"] == "finding":
+                is_visible |= feature.properties["is_actionable"]
             _add_placemark(folder, georeference, feature, is_visible)
     ElementTree(root).write(path, "utf-8", xml_declaration=True)
 

@@ -6,6 +6,7 @@ import { state } from "./store.js";
 const RASTERS = {
   spaces: Uint8Array,
   verified: Uint8Array,
+  searched: Uint8Array,
   headroom_dm: Uint8Array,
   elevation_dm: Int8Array,
 };

@@ -56,6 +56,10 @@ export const state = {
   markerRecovery: null,
   /** The {order} that the operator is asked to confirm, and the `problem` of its last request. */
   orderDraft: null,
+  /** The last responses of `api/findings`, and {id} of the one whose details are open. */
+  findings: [],
+  mayLackFindings: false,
+  selectedFinding: null,
 };
 
 const watchers = [];

@@ -6,9 +6,11 @@ import {
   AGE_BANDS,
   CUT_OFF_TINT,
   HEADROOM_BANDS,
+  SEARCH_STYLES,
   TRUST_STYLES,
   UNCERTAINTY_BANDS,
   createHatch,
+  getPlanStyle,
   getSpace,
 } from "../views/palette.js";
 import { drawDrone, drawOpening, drawRelay, drawStairs, drawUnseenSpace } from "../views/symbols.js";
@@ -45,13 +47,14 @@ function listAreas() {
     ],
     trust: [...AGE_BANDS, ...Object.values(TRUST_STYLES), ...backdrop],
     uncertainty: [...UNCERTAINTY_BANDS, ...backdrop],
+    search: [...SEARCH_STYLES, ...["hole", "blocked", "unknown"].map(getSpace), cutOff],
     photo: [...["hole", "blocked", "unknown"].map(getSpace), cutOff],
     scene: [
       { label: "Surface (grey at first)", color: "#b9bcc0" },
       ...["hole", "unknown"].map(getSpace),
       { ...cutOff, label: "Stale or cut off" },
     ],
-  }[state.view];
+  }[getPlanStyle()];
 }
 
 export function startLegend() {
@@ -61,7 +64,7 @@ export function startLegend() {
   const treads = [3, 8, 13, 18].map((y) => [3, 19].map((x) => [x, y]));
   const stairs = createEntry(state.layout.stairs_label, (context) => drawStairs(context, treads));
   const claim = createElement("li", { className: "claim" }, state.layout.verification_claim);
-  watchState(["view"], () => {
+  watchState(["view", "tool"], () => {
     getElement("legend").replaceChildren(
       ...listAreas().map(createAreaEntry),
       ...(state.view === "access" ? [stairs] : []),
@@ -69,7 +72,7 @@ export function startLegend() {
       createEntry("Drone", (context) => drawDrone(context, center, true)),
       createEntry("Relay", (context) => drawRelay(context, center, true)),
       createEntry("Silent drone", (context) => drawDrone(context, center, false)),
-      ...(state.view === "access" ? [claim] : []),
+      ...(getPlanStyle() === "access" ? [claim] : []),
     );
   });
 }

@@ -4,6 +4,7 @@ import { fillChoice, getElement } from "../dom.js";
 import { state, updateState, watchState } from "../store.js";
 import { createChangesTool } from "./changes.js";
 import { createExportTool } from "./export.js";
+import { createFindingsTool } from "./findings.js";
 import { createInspectTool } from "./inspect.js";
 import { MarkerTool } from "./marker.js";
 import { createMeasureTool } from "./measure.js";
@@ -19,6 +20,7 @@ const PANEL_TOOLS = ["inspect", "route", "marker"];
 export function startToolbox() {
   const tools = {
     inspect: createInspectTool(),
+    findings: createFindingsTool(),
     route: createRouteTool(),
     marker: new MarkerTool(),
     measure: createMeasureTool(),
@@ -32,6 +34,10 @@ export function startToolbox() {
   fillChoice(getElement("tool-choice"), options, state.tool, (tool) =>
     updateState({ tool, selection: null, isExpanded: false }),
   );
+  watchState(["tool"], () => {
+    const buttons = getElement("tool-choice").children;
+    options.forEach(([name], index) => (buttons[index].ariaPressed = name === state.tool));
+  });
   // An error describes an action in one context, and ends with it.
   watchState(["tool", "view", "floor", "atS", "isConnected"], () => {
     if (state.isConnected) updateState({ error: null });

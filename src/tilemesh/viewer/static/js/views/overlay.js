@@ -3,6 +3,7 @@
 // A view provides `projectPoint(position)`, which returns CSS pixels or null, and
 // `isFloorShown(floor)`.
 
+import { KIND_COLORS, listShownFindings } from "../findings.js";
 import { formatChangeTime, formatClearance, formatLength } from "../format.js";
 import { getTileOrigin } from "../grid.js";
 import { formatLabel, listAllVersions } from "../markers.js";
@@ -60,6 +61,7 @@ export class Overlay {
     if (state.routeTarget) this.#drawRouteSymbols(state.route, state.routeTarget);
     this.#drawMeasurement(state.measurement);
     if (state.tool === "picture" && state.camera) this.#drawCamera(state.camera);
+    for (const finding of listShownFindings()) this.#drawFinding(finding);
     for (const marker of listAllVersions()) {
       const { color } = MARKER_KINDS[marker.kind];
       this.#drawPoint(drawDot, marker, color, formatLabel(marker), findMarkerSide(marker));
@@ -104,6 +106,17 @@ export class Overlay {
       if (isSelected) this.#drawSymbol(drawRing, drone, COLORS.tool, drone.name);
       else if (!drone.is_recent) this.#drawSymbol(null, drone, COLORS.failure, drone.name);
     }
+  }
+
+  /** A person has a question mark until an operator has confirmed it. */
+  #drawFinding({ id, kind, label, floor, position, state: findingState }) {
+    const [point, color] = [{ floor, position }, KIND_COLORS[kind]];
+    const text = kind === "person" && findingState !== "confirmed" ? `${label}?` : label;
+    const isSelected = id === state.selectedFinding?.id;
+    if (isSelected) this.#drawSymbol(drawRing, point, color);
+    const hasLabel = kind === "person" || isSelected || findingState !== "open";
+    if (hasLabel) this.#drawPoint(drawDot, point, color, text);
+    else this.#drawSymbol(drawDot, point, color);
   }
 
   #drawRegion({ floor, minimum: [x0, y0], maximum: [x1, y1], level_m: levelM }, color, label) {

@@ -36,6 +36,17 @@ export const UNCERTAINTY_BANDS = [
   { maximumM: Infinity, label: "Over 0.6 m", color: "#c4001a99" },
 ];
 
+/** Of walkable floor, by the value of the plan's `searched`. */
+export const SEARCH_STYLES = [
+  { label: "Not searched for people", color: "#ffd84d" },
+  { label: "Searched; a buried person is not seen", color: "#ffffff" },
+];
+
+/** While the findings are listed, the plan shows what has been searched. */
+export function getPlanStyle() {
+  return state.view === "access" && state.tool === "findings" ? "search" : state.view;
+}
+
 export function getSpace(name) {
   return state.layout.legend.find((entry) => entry.name === name);
 }

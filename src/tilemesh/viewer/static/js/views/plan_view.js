@@ -18,9 +18,11 @@ import {
   AGE_BANDS,
   CUT_OFF_TINT,
   HEADROOM_BANDS,
+  SEARCH_STYLES,
   TRUST_STYLES,
   UNCERTAINTY_BANDS,
   createHatch,
+  getPlanStyle,
   getSpace,
   parseColor,
 } from "./palette.js";
@@ -90,6 +92,7 @@ function renderPlan(plan, view) {
     state.layout.legend.map((entry) => [entry.space, parseColor(getColor(entry))]),
   );
   const bands = HEADROOM_BANDS.map((band) => ({ ...band, color: parseColor(band.color) }));
+  const searchColors = SEARCH_STYLES.map((style) => parseColor(style.color));
   const getAlpha = (name) => (PHOTO_ALPHAS[view] ? (PHOTO_ALPHAS[view][name] ?? 0) : 255);
   const alphas = new Map(state.layout.legend.map(({ space, name }) => [space, getAlpha(name)]));
   const tint = parseColor(state.layout.unverified_color);
@@ -98,7 +101,9 @@ function renderPlan(plan, view) {
     if (space === unknown) return;
     const band =
       view === "headroom" && bands.find((entry) => plan.headroom_dm[index] >= entry.minimumDm);
-    const color = band ? band.color : colors.get(space);
+    const plainColor = band ? band.color : colors.get(space);
+    const isSearchable = view === "search" && plan.headroom_dm[index] > 0;
+    const color = isSearchable ? searchColors[plan.searched[index]] : plainColor;
     const isTinted = UNVERIFIED_VIEWS.includes(view) && isUnverified(plan, index);
     image.data.set(isTinted ? color.map((value, i) => (value * tint[i]) / 255) : color, 4 * index);
     image.data[4 * index + 3] = alphas.get(space);
@@ -195,7 +200,7 @@ export class PlanView {
       context.transform(1, 0, 0, -1, left, top + height);
       const photo = isDeckPlan(state.plan) ? null : this.#photo.getImage();
       const backdrop = state.view === "photo" ? [this.#getImage("underPhoto"), photo] : [];
-      for (const image of [...backdrop, this.#getImage(state.view)].filter(Boolean)) {
+      for (const image of [...backdrop, this.#getImage(getPlanStyle())].filter(Boolean)) {
         context.imageSmoothingEnabled = image === photo;
         context.drawImage(image, 0, 0, width, height);
       }
