@@ -22,6 +22,7 @@ lint: $(INSTALLED)
 # already fill the cores, so each gets only two for a mission of its own.
 pytest: $(INSTALLED) $(TAKY)/bin/taky
 	$(BIN)/python -c 'from tilemesh.evaluation import precompilation as p; p.precompile_kernels()'
+	$(BIN)/python -c 'from tilemesh.runtime import software_transceiver as s; s.load_transceiver_kernels()'
 	TILEMESH_WORKERS=2 $(BIN)/pytest --numprocesses logical --maxprocesses 32 --dist worksteal --durations 15
 
 # A short mission on the lowest versions that pyproject.toml declares.

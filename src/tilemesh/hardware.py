@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
 
 from tilemesh.protocol.devices import Clock, Devices, FlightController, Radio, Sensor
+from tilemesh.protocol.frame_radio import BROADCAST, ReceivedFrame, SendResult, Transmission
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import Detection, FlightPhase, FlightState, SensorFrame
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
@@ -26,13 +27,7 @@ from tilemesh.runtime.node_files import claim_node_files, lock_node_files
 from tilemesh.runtime.node_kernels import load_node_kernels
 from tilemesh.runtime.options import TabletHook
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.software_transceiver import (
-    BROADCAST,
-    ReceivedFrame,
-    SendResult,
-    SoftwareTransceiver,
-    Transmission,
-)
+from tilemesh.runtime.software_transceiver import SoftwareTransceiver
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.viewer.endpoint import Endpoint, create_endpoint
 

@@ -10,8 +10,8 @@ from testbed.mesh.topologies import create_pair, list_payloads
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.packets import MAX_MESSAGE_BYTES
 from tilemesh.network.scheduler import CLASS_WEIGHTS
+from tilemesh.network.transceiver.state import BURST_FRAMES
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.world.radio.transceiver.state import BURST_FRAMES
 
 HOST_INTERVAL_S = 0.02
 

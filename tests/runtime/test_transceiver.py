@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import astuple
 
 from testbed.runtime.fakes import IdleNode, create_sender, create_world, run_fake_mission
+from tilemesh.network.transceiver.state import ACK_BYTES, PROBE_BYTES, SHORT_ACK_BYTES
 from tilemesh.protocol.radio import (
     EVERY_NODE,
     QUEUE_FRAMES,
@@ -21,7 +22,6 @@ from tilemesh.protocol.radio import (
 from tilemesh.scenario.schema import RadioSection
 from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.links import Links
-from tilemesh.world.radio.transceiver.state import ACK_BYTES, PROBE_BYTES, SHORT_ACK_BYTES
 
 STEP_S = 0.0002
 """No longer than any frame, so that a trace sees each one."""

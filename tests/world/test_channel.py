@@ -8,18 +8,20 @@ import numpy as np
 import pytest
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.network.transceiver.phy import (
+    has_arrival,
+    pop_arrival,
+    sense_carrier,
+    transmit_frame,
+    tune_radio,
+)
 from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.scenario.schema import Fault, RadioSection
 from tilemesh.world.radio.air import Air
 from tilemesh.world.radio.channel import (
     end_frame,
     get_next_frame_time,
-    has_arrival,
-    pop_arrival,
     power_off,
-    sense_carrier,
-    transmit_frame,
-    tune_radio,
 )
 from tilemesh.world.radio.links import LinkFault, Links
 

@@ -80,6 +80,8 @@ def _describe(value: Any, names: tuple[str, ...], digests: Digests) -> str:
             enum_members = repr(getattr(value, "__members__", None))
             fields = getattr(value, "_fields", ()), getattr(value, "_field_defaults", ())
             items = (repr(value), enum_members, fields)
+            members = [getattr(member, "__func__", None) for member in vars(value).values()]
+            items += tuple(member for member in members if isinstance(member, Dispatcher))
         case tuple() | list():
             items = (repr(getattr(value, "_fields", None)), *value)
         case frozenset():

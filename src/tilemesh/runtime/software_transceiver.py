@@ -1,228 +1,247 @@
-"""The transceiver's work on the host, for a radio that only sends and receives single frames.
+"""Runs the transceiver's kernels on the host, for a radio that only sends and receives frames.
 
-It retries each frame until an acknowledgement arrives, at the host's pace, so it is several times
-slower than a transceiver. Its frames are understood only by other software transceivers.
+A host is too slow to sense a carrier, so they run as on radios with a budget each: they pace frames
+to the plan's bit rate, send bursts, acknowledge, grant turns and retry. The radio itself backs off.
 
-    frame = the node's frame, kind and the sender's channel, sequence number
-    ack   = the sender's id, kind, sequence number
-
-A broadcast is sent unchanged. An ack that a radio addresses to itself announces its channel, in
-place of the sequence number, to a `FrameAdapter`.
+An acknowledgement that a radio addresses to itself announces its channel to a `FrameAdapter`.
 """
 
-import random
+import secrets
+from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
-from enum import IntEnum
-from typing import Final, NamedTuple, Protocol
+from typing import Any, Final, NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from tilemesh.kernels import compile_inner_kernel, compile_kernel
 from tilemesh.network.link import frames
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.network.transceiver import headers
+from tilemesh.network.transceiver.commands import (
+    COMMAND,
+    OUTCOMES,
+    apply_command,
+    create_transceivers,
+    encode_command,
+)
+from tilemesh.network.transceiver.firmware import run_transceiver
+from tilemesh.network.transceiver.headers import Packet
+from tilemesh.network.transceiver.phy import (
+    CARRIER,
+    MAX_BACKLOG_FRAMES,
+    OUTGOING_COUNT,
+    RADIO,
+    SIGNAL,
+    Records,
+)
+from tilemesh.network.transceiver.state import (
+    ACK,
+    MIN_UNIT_BYTES,
+    PROBE,
+    RECEPTION,
+    Transceivers,
+    Tuning,
+)
+from tilemesh.protocol.frame_radio import BROADCAST, FrameRadio, ReceivedFrame, Transmission
+from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES, MissionPlan, RadioSpec
 from tilemesh.protocol.radio import (
     EVERY_NODE,
-    LINK_HEADER_BYTES,
     QUEUE_FRAMES,
     ClassBytes,
     RadioCommand,
     RadioEvent,
     Reception,
-    ResetPeer,
     Send,
-    SendOutcome,
     SendReport,
     Tune,
 )
+from tilemesh.runtime.launch.clock import MonotonicClock
 
-BROADCAST: Final[tuple[int, ...]] = (EVERY_NODE,)
-"""As `Transmission.recipients`, addresses every node in range."""
-
-_DATA, _HANDSHAKE, _ACK, _REJECTION = range(4)
-_ACK_BYTES: Final = 2 + LINK_HEADER_BYTES
-_RETRY_S: Final = 0.12
-_MAX_ATTEMPT_COUNT: Final = 8
-_MAX_WAIT_S: Final = 0.02
-
-
-class Backoff(NamedTuple):
-    """Attempt `i` waits `delay_s` plus a uniform draw up to `windows_s[i]`, and then senses."""
-
-    windows_s: tuple[float, ...] = (0.004, 0.008, 0.016, 0.032)
-    delay_s: float = 0.0
-    aborts_on_receive: bool = False
+_INTERVAL_S: Final = 0.02
+_MIN_FRAME_TIME_S: Final = (MIN_UNIT_BYTES + FRAME_OVERHEAD_BYTES) / RadioSpec().bytes_per_s
+"""The unit of the timeouts. A host answers no sooner on a faster radio."""
+_TUNING: Final = Tuning(ack_margin=8.0)
+"""A peer's host may be computing when a frame arrives."""
+_MAX_STEP_COUNT: Final = 64
+_NO_COMMANDS: Final = np.zeros(0, COMMAND)
 
 
-class Transmission(NamedTuple):
-    recipients: tuple[int, ...]
-    frame: bytes
-    class_bytes: ClassBytes = ()
-    channel: int | None = None
-    """The radio is tuned to it from the backoff to the frame's end."""
-    backoff: Backoff | None = Backoff()
-    """Send only if no sender in range is on the channel."""
+class _HostPhy(NamedTuple):
+    """Only this node's rows are used."""
+
+    is_shared: bool
+    byte_time_s: float
+    radios: Records
+    outgoing: Records
+    arrivals: Records
+    carriers: Records
+    carrier_counts: NDArray[np.int64]
+
+    @staticmethod
+    @compile_inner_kernel
+    def sense_carrier(channel: Any, node: int, now: float, duration_s: float) -> bool:
+        return False
 
 
-class SendResult(IntEnum):
-    PENDING = 0
-    SENT = 1
-    BUSY = 2
-    """Every attempt of the backoff sensed a carrier."""
-    ABORTED = 3
+def _create_state(node_count: int, radio: RadioSpec) -> tuple[_HostPhy, Transceivers]:
+    phy = _HostPhy(
+        False,
+        1 / radio.bytes_per_s,
+        np.zeros(node_count, RADIO),
+        np.zeros((node_count, OUTGOING_COUNT), SIGNAL),
+        np.zeros((node_count, 1), SIGNAL),
+        np.zeros((1, 1), CARRIER),
+        np.zeros(1, np.int64),
+    )
+    frame_time_s = (radio.frame_bytes + FRAME_OVERHEAD_BYTES) * phy.byte_time_s
+    frame_time_s = max(frame_time_s, _MIN_FRAME_TIME_S)
+    return phy, create_transceivers(node_count, _INTERVAL_S, frame_time_s, _TUNING)
 
 
-class ReceivedFrame(NamedTuple):
-    frame: bytes
-    distance_m: float
-    """The signal strength, as the distance in open air that would give it."""
-    age_s: float = 0.0
-    """The time since the frame ended."""
+@compile_kernel
+def _run_step(
+    phy: _HostPhy, units: Transceivers, node: int, commands: Records, now: float
+) -> float:
+    """Return the time of the next timer."""
+    units.event_count[0] = 0
+    for command in commands:
+        apply_command(phy, units, command, now)
+    return run_transceiver(phy, units, node, now)
 
 
-class FrameRadio(Protocol):
-    def tune_radio(self, channel: int, overhears: bool) -> None: ...
-
-    def send_frame(self, transmission: Transmission) -> SendResult: ...
-
-    def receive_frame(self, timeout_s: float) -> ReceivedFrame | None: ...
-
-
-@dataclass(slots=True)
-class _Queued:
-    send: Send
-    retry_s: float = 0.0
-    attempt_count: int = 0
+def load_transceiver_kernels() -> None:
+    _run_step(*_create_state(1, RadioSpec()), 0, _NO_COMMANDS, 0.0)
 
 
 class SoftwareTransceiver:
-    """The node's link drops the duplicates that a lost acknowledgement causes."""
+    interval_s: Final = _INTERVAL_S
 
     def __init__(
-        self, node_id: int, plan: MissionPlan, radio: FrameRadio, get_time: Callable[[], float]
+        self,
+        node_id: int,
+        plan: MissionPlan,
+        radio: FrameRadio,
+        get_time: Callable[[], float],
+        has_channels: bool = True,
     ) -> None:
-        self._plan = plan
-        self._node_id, self._radio, self._get_time = node_id, radio, get_time
-        self._channel = 0
-        self._sequence = random.getrandbits(8)
-        self._accepted_ids: set[int] = set()
-        self._queue: dict[int, _Queued] = {}
-        """By sequence number."""
+        """Without `has_channels`, all nodes hear one channel, so a broadcast is sent once."""
+        load_transceiver_kernels()
+        self.has_received = False
+        self._node_id, self._plan, self._radio = node_id, plan, radio
+        self._clock, self._has_channels = MonotonicClock(get_time), has_channels
+        self._phy, self._units = _create_state(len(plan.node_ids), plan.radio)
+        self._state = self._phy.radios[node_id]
+        self._state["random_state"] = secrets.randbits(64)
+        self._channels = [0] * len(plan.node_ids)
+        """By node id, where it listens."""
+        self._sends: dict[int, Send] = {}
+        """By frame id. A broadcast's mask has the channels that remain."""
+        self._frame_count, self._timer_at = 0, 0.0
+        self._outgoing: deque[tuple[float, Transmission]] = deque()
         self._events: list[RadioEvent] = []
 
     def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]:
-        for command in commands:
-            self._apply_command(command)
-        for sequence, item in list(self._queue.items()):
-            if not 0 < item.retry_s - self._get_time() < 2 * _RETRY_S:  # The clock may step back.
-                self._send_attempt(sequence, item)
-        for index in range(QUEUE_FRAMES):
-            timeout_s = 0.0 if index or self._events else _MAX_WAIT_S
-            if (received := self._radio.receive_frame(timeout_s)) is None:
+        return self.run_interval(commands, 0)
+
+    def run_interval(self, commands: list[RadioCommand], held_count: int) -> list[RadioEvent]:
+        """`held_count` earlier frames still wait for the node."""
+        self._units.states["held_count"][self._node_id] = min(held_count, QUEUE_FRAMES)
+        words = [word for command in commands for word in self._encode_command(command)]
+        now = self._read_time()
+        end_at = now + _INTERVAL_S
+        if words:
+            self._run_kernels(now, np.array(words, np.int64).view(COMMAND))
+        for _ in range(_MAX_STEP_COUNT):
+            while self._outgoing and self._outgoing[0][0] <= now:
+                self._radio.send_frame(self._outgoing.popleft()[1])
+                self._state["outgoing_index"] = (self._state["outgoing_index"] + 1) % OUTGOING_COUNT
+                self._state["outgoing_count"] -= 1
+            if now >= end_at or len(self._events) >= QUEUE_FRAMES:
                 break
-            self._handle_frame(*received)
+            wake_at = min(
+                end_at, self._timer_at, self._outgoing[0][0] if self._outgoing else end_at
+            )
+            received = self._radio.receive_frame(max(wake_at - self._read_time(), 1e-6))
+            now = self._read_time()
+            if received is not None:
+                self._handle_frame(now, received)
+            if self._timer_at <= now:
+                self._run_kernels(now)
         events, self._events = self._events, []
         return events
 
-    def _apply_command(self, command: RadioCommand) -> None:
-        if isinstance(command, Tune):
-            self._channel = command.channel
-            self._radio.tune_radio(command.channel, False)
-            notice = _encode_ack(self._node_id, _ACK, command.channel)
-            self._radio.send_frame(Transmission((self._node_id,), notice, (), command.channel))
-        elif isinstance(command, ResetPeer):
-            peer = command.peer
-            (self._accepted_ids.add if command.is_accepted else self._accepted_ids.discard)(peer)
-            for sequence in [n for n, item in self._queue.items() if item.send.recipient == peer]:
-                self._report(sequence, SendOutcome.CANCELLED)
-        elif command.recipient == EVERY_NODE:
-            for channel in range(command.channel_mask.bit_length()):
-                if command.channel_mask >> channel & 1:
-                    self._radio.send_frame(Transmission(BROADCAST, command.frame, (), channel))
-            self._events.append(SendReport(command.token, SendOutcome.DELIVERED))
-        else:
-            while self._sequence in self._queue:
-                self._sequence = self._sequence + 1 & 0xFF
-            self._queue[self._sequence], self._sequence = (
-                _Queued(command),
-                self._sequence + 1 & 0xFF,
+    def _read_time(self) -> float:
+        self._clock.update_time()
+        return self._clock.timer_s
+
+    def _encode_command(self, command: RadioCommand) -> list[int]:
+        if isinstance(command, Tune) and self._has_channels:
+            self._channels[self._node_id] = channel = command.channel
+            self._radio.tune_radio(channel, False)
+            notice = headers.encode_packet(Packet(self._node_id, ACK | channel << 2))
+            self._radio.send_frame(Transmission((self._node_id,), notice, (), channel))
+        elif isinstance(command, Send):
+            self._frame_count += 1
+            mask = command.channel_mask if self._has_channels else 1
+            self._sends[self._frame_count] = command = replace(command, channel_mask=mask)
+            if command.recipient != EVERY_NODE:
+                self._channels[command.recipient] = mask.bit_length() - 1
+        return encode_command(self._node_id, command, self._frame_count)
+
+    def _handle_frame(self, now: float, received: ReceivedFrame) -> None:
+        """It counts against the radio's budget, as in the simulated air."""
+        data, distance_m, age_s = received
+        is_broadcast = headers.is_broadcast(data)
+        packet = Packet(self._node_id, 0, data) if is_broadcast else headers.decode_packet(data)
+        if packet is None or (is_broadcast and frames.get_sender(data) == self._node_id):
+            return
+        if not is_broadcast:
+            is_peer = packet.sender != self._node_id and packet.sender < len(self._channels)
+            if not is_peer or packet.channel >= self._plan.radio.channels:
+                return
+            if packet.kind != ACK:
+                self._channels[packet.sender] = packet.channel
+        self.has_received, busy_at = True, float(self._state["busy_until_s"])
+        if busy_at < now + MAX_BACKLOG_FRAMES * self._units.frame_time_s:
+            air_s = (len(data) + FRAME_OVERHEAD_BYTES) * self._phy.byte_time_s
+            self._state["busy_until_s"] = max(now, busy_at + air_s)
+        recipient = EVERY_NODE if is_broadcast else self._node_id
+        signal = now, now, distance_m, 0, packet.header, packet.sender, recipient, len(data), 0
+        self._phy.arrivals[self._node_id, 0], self._state["arrival_count"] = signal, 1
+        reception = Reception(packet.frame, self._clock.driver_s - age_s, distance_m)
+        self._run_kernels(now, reception=reception)
+
+    def _run_kernels(
+        self, now: float, commands: Records = _NO_COMMANDS, reception: Reception | None = None
+    ) -> None:
+        """`reception` is the event of the signal that has arrived, if its frame is new."""
+        self._timer_at = _run_step(self._phy, self._units, self._node_id, commands, now)
+        first_index, ring = int(self._state["outgoing_index"]), self._phy.outgoing[self._node_id]
+        for index in range(len(self._outgoing), int(self._state["outgoing_count"])):
+            signal = ring[(first_index + index) % OUTGOING_COUNT].item()
+            start_at, _, _, frame_id, header, _, recipient, *_ = signal
+            self._outgoing.append(
+                (start_at, self._create_transmission(frame_id, header, recipient))
             )
+        events = self._units.events[: self._units.event_count[0]]
+        for _, frame_id, outcome, _, *values in events.tolist():
+            if outcome != RECEPTION:
+                token = self._sends.pop(frame_id).token
+                self._events.append(SendReport(token, OUTCOMES[outcome], *values))
+            elif reception is not None:
+                self._events.append(reception)
 
-    def _send_attempt(self, sequence: int, item: _Queued) -> None:
-        if item.attempt_count == _MAX_ATTEMPT_COUNT:
-            self._report(sequence, SendOutcome.UNANSWERED)
-            return
-        send, item.attempt_count = item.send, item.attempt_count + 1
-        frame = send.frame + bytes((send.is_handshake << 6 | self._channel, sequence))
-        channel = send.channel_mask.bit_length() - 1
-        self._radio.send_frame(Transmission((send.recipient,), frame, send.class_bytes, channel))
-        item.retry_s = self._get_time() + _RETRY_S * random.uniform(0.5, 1.5)
-
-    def _handle_frame(self, frame: bytes, distance_m: float, age_s: float) -> None:
-        t = self._get_time() - age_s
-        if len(frame) < _ACK_BYTES or (len(frame) > _ACK_BYTES and frames.is_broadcast(frame)):
-            self._events.append(Reception(frame, t, distance_m))
-            return
-        sender, (kind, channel), sequence = (
-            frames.get_sender(frame),
-            divmod(frame[-2], 64),
-            frame[-1],
-        )
-        if sender not in self._plan.node_ids or channel >= self._plan.radio.channels:
-            return
-        if kind < _ACK:
-            is_accepted = kind == _HANDSHAKE or sender in self._accepted_ids
-            ack = _encode_ack(self._node_id, _ACK if is_accepted else _REJECTION, sequence)
-            self._radio.send_frame(Transmission((sender,), ack, (), channel))
-            if is_accepted:
-                self._events.append(Reception(frame[:-LINK_HEADER_BYTES], t, distance_m))
-        elif sequence in self._queue and self._queue[sequence].send.recipient == sender:
-            outcome = SendOutcome.DELIVERED if kind == _ACK else SendOutcome.REJECTED
-            self._report(sequence, outcome, distance_m)
-
-    def _report(self, sequence: int, outcome: SendOutcome, distance_m: float = 0.0) -> None:
-        item = self._queue.pop(sequence)
-        self._events.append(SendReport(item.send.token, outcome, item.attempt_count, distance_m))
-
-
-class FrameAdapter:
-    """Lets a software transceiver reach nodes with real ones, through a real one of its own."""
-
-    def __init__(self, node_id: int, node_count: int) -> None:
-        self._node_id = node_id
-        self._commands: list[RadioCommand] = [ResetPeer(n, True) for n in range(node_count)]
-        self._tokens: set[int] = set()
-        self._broadcast_count = 0
-
-    def convert_transmission(self, transmission: Transmission) -> list[RadioCommand]:
-        """A retry, an acknowledgement, and a frame for which there is no room are dropped."""
-        (recipient,), frame, class_bytes, channel, _ = transmission
-        commands, self._commands = self._commands, []
-        mask, token = 1 << (channel or 0), recipient << 8 | frame[-1]
-        if recipient == self._node_id:
-            return [*commands, Tune(frame[-1])]
-        if len(self._tokens) == QUEUE_FRAMES or len(frame) == _ACK_BYTES:
-            return commands
+    def _create_transmission(self, frame_id: int, header: int, recipient: int) -> Transmission:
         if recipient == EVERY_NODE:
-            self._broadcast_count += 1
-            commands.append(Send(token := -self._broadcast_count, recipient, frame, mask))
-        elif token not in self._tokens:
-            kind, frame = frame[-2] >> 6, frame[:-LINK_HEADER_BYTES]
-            commands.append(
-                Send(token, recipient, frame, mask, class_bytes, False, kind == _HANDSHAKE)
-            )
-        self._tokens.add(token)
-        return commands
-
-    def convert_event(self, event: RadioEvent) -> ReceivedFrame | None:
-        if isinstance(event, Reception):
-            header = b"" if frames.is_broadcast(event.frame) else bytes((_HANDSHAKE << 6, 0))
-            return ReceivedFrame(event.frame + header, event.distance_m)
-        self._tokens.discard(event.token)
-        kind = {SendOutcome.DELIVERED: _ACK, SendOutcome.REJECTED: _REJECTION}.get(event.outcome)
-        if kind is None or event.token < 0:
-            return None
-        return ReceivedFrame(
-            _encode_ack(event.token >> 8, kind, event.token & 0xFF), event.distance_m
-        )
-
-
-def _encode_ack(sender: int, kind: int, sequence: int) -> bytes:
-    return sender.to_bytes(2) + bytes((kind << 6, sequence))
+            send = self._sends[frame_id]
+            channel = (send.channel_mask & -send.channel_mask).bit_length() - 1
+            send.channel_mask &= send.channel_mask - 1
+            return Transmission(BROADCAST, send.frame, (), channel)
+        packet = Packet(self._node_id, header, b"", self._channels[self._node_id])
+        class_bytes: ClassBytes = ()
+        if packet.kind < PROBE:
+            send = self._sends[frame_id]
+            packet, class_bytes = packet._replace(frame=send.frame), send.class_bytes
+        data = headers.encode_packet(packet)
+        return Transmission((recipient,), data, class_bytes, self._channels[recipient])

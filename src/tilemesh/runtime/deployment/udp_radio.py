@@ -3,27 +3,22 @@
 import math
 import secrets
 import time
-from collections import deque
 from pathlib import Path
 
 import numpy as np
 
+from tilemesh.protocol.frame_radio import ReceivedFrame, SendResult, Transmission
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import RadioCommand, RadioEvent, Reception, Send
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.deployment import read_config
+from tilemesh.runtime.deployment.frame_adapter import FrameAdapter
 from tilemesh.runtime.deployment.node_config import list_addresses
 from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, LaunchBeacon, encode_beacon
 from tilemesh.runtime.processes.clock import WallClock
 from tilemesh.runtime.radio_port import RadioPort
-from tilemesh.runtime.software_transceiver import (
-    FrameAdapter,
-    ReceivedFrame,
-    SendResult,
-    Transmission,
-)
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.arrays import convert_to_vector
 from tilemesh.world.radio.air import Air
@@ -46,7 +41,7 @@ class UdpRadio:
         self._clock = WallClock(config.speed, config.start_unix_s)
         self._adapter = FrameAdapter(self.node_id, len(plan.node_ids))
         self._port = RadioPort(plan, scenario.radio, secrets.token_hex())
-        self._frames: deque[ReceivedFrame] = deque()
+        self._frames = self._adapter.frames
         positions = np.array([plan.get_start_position(node_id) for node_id in plan.node_ids])
         site = create_site_parameters(scenario, plan.floor_levels_m)
         links = Links(scenario.radio, site, lambda t: positions)
@@ -98,8 +93,8 @@ class UdpRadio:
     def receive_frame(self, timeout_s: float) -> ReceivedFrame | None:
         is_due = self.get_time() + timeout_s >= self._exchanged_s + self._interval_s
         if not self._frames and is_due:
-            events = self.exchange([], self._position)
-            self._frames += filter(None, map(self._adapter.convert_event, events))
+            for event in self.exchange([], self._position):
+                self._adapter.handle_event(event)
         elif not self._frames:
             time.sleep(timeout_s / self._clock.speed)
         return self._frames.popleft() if self._frames else None

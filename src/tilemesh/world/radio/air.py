@@ -11,36 +11,45 @@ from typing import Any, Final
 import numpy as np
 
 from tilemesh.kernels import compile_kernel
+from tilemesh.network.transceiver import state as transceiver
+from tilemesh.network.transceiver.commands import (
+    COMMAND,
+    OUTCOMES,
+    apply_command,
+    create_transceivers,
+    encode_command,
+    encode_release,
+)
+from tilemesh.network.transceiver.firmware import run_transceiver
+from tilemesh.network.transceiver.phy import (
+    CARRIER,
+    CLASS_COUNT,
+    MAX_BACKLOG_FRAMES,
+    OUTGOING_COUNT,
+    RADIO,
+    SIGNAL,
+    Records,
+)
+from tilemesh.network.transceiver.state import RECEPTION, Transceivers, Tuning
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import (
-    EVERY_NODE,
-    LINK_HEADER_BYTES,
     MAX_CHANNEL_COUNT,
-    QUEUE_FRAMES,
     RadioCommand,
     RadioEvent,
     Reception,
     Send,
-    SendOutcome,
     SendReport,
     TrafficClass,
-    Tune,
 )
 from tilemesh.scenario.schema import RadioSection
 from tilemesh.world.radio import channel as physics
 from tilemesh.world.radio.channel import (
     BUSY_BIN_S,
-    CLASS_COUNT,
-    MAX_BACKLOG_FRAMES,
     Channel,
-    Records,
     end_frame,
     get_next_frame_time,
 )
 from tilemesh.world.radio.links import Links
-from tilemesh.world.radio.transceiver import state as transceiver
-from tilemesh.world.radio.transceiver.firmware import queue_frame, reset_peer, run_transceiver
-from tilemesh.world.radio.transceiver.state import RECEPTION, Transceivers, Tuning
 from tilemesh.world.radio.wake_times import (
     create_wake_times,
     find_earliest_node,
@@ -50,12 +59,7 @@ from tilemesh.world.radio.wake_times import (
 
 RATE_WINDOW_S: Final = 5.0
 _BUSIEST_SENDER_COUNT: Final = 8
-_OUTGOING_COUNT: Final = 64
-_OUTCOMES: Final = tuple(SendOutcome)
-_COUNTER_NAMES: Final = [name for name in physics.RADIO.fields or () if name.startswith("frames_")]
-_SEND, _TUNE, _RESET, _RELEASE = range(4)
-_COMMAND: Final = np.dtype([("node", "i8"), ("kind", "i8"), ("slot", transceiver.SLOT)])
-_COMMAND_WORDS: Final = _COMMAND.itemsize // 8
+_COUNTER_NAMES: Final = [name for name in RADIO.fields or () if name.startswith("frames_")]
 
 
 class Air:
@@ -76,33 +80,27 @@ class Air:
             frame_time_s=frame_air_bytes * byte_time_s,
             stay_probability=1 - 1 / radio.burst_frames,
             links=links.arrays,
-            radios=np.zeros(count, physics.RADIO),
+            radios=np.zeros(count, RADIO),
             wakes_s=create_wake_times(count),
-            outgoing=np.zeros((count, _OUTGOING_COUNT), physics.SIGNAL),
-            arrivals=np.zeros((count, arrival_count), physics.SIGNAL),
-            carriers=np.zeros((channel_count, count * 2 * arrival_count), physics.CARRIER),
+            outgoing=np.zeros((count, OUTGOING_COUNT), SIGNAL),
+            arrivals=np.zeros((count, arrival_count), SIGNAL),
+            carriers=np.zeros((channel_count, count * 2 * arrival_count), CARRIER),
             carrier_counts=np.zeros(channel_count, np.int64),
             is_lossy=np.zeros((count, count), np.bool_),
             sender_bytes=np.zeros((count, count), np.int64),
             busy_s=np.zeros((count, int(duration_s / BUSY_BIN_S) + 2), np.float64),
         )
         unit_bytes = max(radio.frame_bytes, transceiver.MIN_UNIT_BYTES * radio.shared_channel)
-        self._units = Transceivers(
-            states=np.zeros(count, transceiver.TRANSCEIVER),
-            slots=np.zeros((count, QUEUE_FRAMES), transceiver.SLOT),
-            peers=np.zeros((count, count), transceiver.PEER),
-            events=np.zeros(count * 2 * QUEUE_FRAMES, transceiver.EVENT),
-            event_count=np.zeros(1, np.int64),
-            host_interval_s=radio.host_interval_ms / 1000,
-            frame_time_s=(unit_bytes + FRAME_OVERHEAD_BYTES) * byte_time_s,
-            tuning=Tuning(),
+        frame_time_s = (unit_bytes + FRAME_OVERHEAD_BYTES) * byte_time_s
+        self._units = create_transceivers(
+            count, radio.host_interval_ms / 1000, frame_time_s, Tuning()
         )
         self._commands: dict[int, list[int]] = defaultdict(list)
         self._frames: dict[int, Send] = {}
         self._frame_count = 0
         self._reported: deque[tuple[float, int]] = deque()
         """The expiry and id of frames that a receiver's backlog may still hold."""
-        self._retention_s = (_OUTGOING_COUNT + MAX_BACKLOG_FRAMES) * self._channel.frame_time_s
+        self._retention_s = (OUTGOING_COUNT + MAX_BACKLOG_FRAMES) * self._channel.frame_time_s
 
     def load_kernels(self) -> None:
         """Call this before any radio is on."""
@@ -131,23 +129,20 @@ class Air:
         The host keeps its unreported frames within `QUEUE_FRAMES`.
         """
         words = self._commands[node_id]
-        rows = [[_RELEASE, 0, released_count]] if released_count else []
+        if released_count:
+            words += encode_release(node_id, released_count)
         for command in commands:
             if isinstance(command, Send):
-                rows.append(self._encode_send(node_id, command))
-            elif isinstance(command, Tune):
-                rows.append([_TUNE, 0, command.channel])
-            else:
-                rows.append([_RESET, command.is_accepted, command.peer])
-        for row in rows:
-            words += node_id, *row, *(0,) * (_COMMAND_WORDS - 1 - len(row))
+                self._frame_count += 1
+                self._frames[self._frame_count] = command
+            words += encode_command(node_id, command, self._frame_count)
 
     def advance(self, until_s: float) -> dict[int, list[RadioEvent]]:
         """Apply the submitted commands at `now`, run until `until_s`, and return the events."""
         words = [word for node_id in sorted(self._commands) for word in self._commands[node_id]]
         self._commands.clear()
         self.links.update(self.now)
-        commands = np.array(words, np.int64).view(_COMMAND)
+        commands = np.array(words, np.int64).view(COMMAND)
         count = _run_interval(
             self._channel, self._units, commands, self.now - self._start_s, until_s - self._start_s
         )
@@ -159,7 +154,7 @@ class Air:
             if outcome == RECEPTION:
                 events[node_id].append(Reception(send.frame, self._start_s + t, measurements[1]))
             else:
-                events[node_id].append(SendReport(send.token, _OUTCOMES[outcome], *measurements))
+                events[node_id].append(SendReport(send.token, OUTCOMES[outcome], *measurements))
                 reported.append((until_s + self._retention_s, frame_id))
         while reported and reported[0][0] < until_s:
             del frames[reported.popleft()[1]]
@@ -189,25 +184,6 @@ class Air:
         byte_counts = self._units.states["kind_bytes"].sum(axis=0).tolist()
         return dict(zip(transceiver.AIR_KINDS, byte_counts, strict=True))
 
-    def _encode_send(self, node_id: int, send: Send) -> list[int]:
-        self._frame_count += 1
-        self._frames[self._frame_count] = send
-        is_broadcast = send.recipient == EVERY_NODE
-        class_bytes = [0] * CLASS_COUNT
-        for traffic_class, byte_count in send.class_bytes:
-            class_bytes[traffic_class] += byte_count
-        return [
-            _SEND,
-            self._frame_count,
-            node_id if is_broadcast else send.recipient,
-            send.channel_mask,
-            len(send.frame) + (0 if is_broadcast else LINK_HEADER_BYTES),
-            send.has_priority,
-            send.is_handshake,
-            0,
-            *class_bytes,
-        ]
-
 
 def _name_classes(byte_counts: list[int]) -> dict[str, int]:
     named = {item.name.lower(): byte_counts[item] for item in TrafficClass}
@@ -221,19 +197,8 @@ def _run_interval(
     """Return the number of events."""
     units.event_count[0], wakes_s = 0, channel.wakes_s
     for command in commands:
-        node, slot = command.node, command.slot
-        state = units.states[node]
-        if command.kind == _SEND:
-            queue_frame(channel, units, node, now, slot)
-        elif command.kind == _TUNE:
-            state.home_channel = slot.peer
-        elif command.kind == _RESET:
-            reset_peer(units, node, slot.peer, slot.frame_id != 0)
-        else:
-            state.held_count = max(0, state.held_count - slot.peer)
-        if command.kind != _RELEASE and not (state.sensing_slot or state.awaited_peer):
-            state.timer_s = now
-            set_wake_time(wakes_s, node, now)
+        if apply_command(channel, units, command, now):
+            set_wake_time(wakes_s, command.node, now)
     while True:
         node = find_earliest_node(wakes_s)
         now = get_wake_time(wakes_s, node)

@@ -1,4 +1,4 @@
-"""The air between the radios, as kernels. A transceiver uses only its public functions.
+"""The air between the radios, as kernels.
 
 On the shared channel:
 
@@ -13,71 +13,33 @@ is more than `MAX_BACKLOG_FRAMES` behind.
 """
 
 import math
-from typing import Any, Final, NamedTuple
+from typing import Final, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_inner_kernel, compile_kernel
+from tilemesh.network.transceiver.phy import (
+    CLASS_COUNT,
+    EPSILON_S,
+    MAX_BACKLOG_FRAMES,
+    Record,
+    Records,
+    draw_uniform,
+)
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
-from tilemesh.protocol.radio import EVERY_NODE, TURNAROUND_S, TrafficClass
+from tilemesh.protocol.radio import EVERY_NODE, TURNAROUND_S
 from tilemesh.world.arrays import FloatArray
 from tilemesh.world.radio.links import CAPTURE_RATIO, OUT_OF_RANGE, LinkArrays, get_link
-from tilemesh.world.radio.site import mix_bits
 from tilemesh.world.radio.wake_times import get_wake_time, set_wake_time
 
-MAX_BACKLOG_FRAMES: Final = 8
 SIGNAL_NOISE_M: Final = 3.0
 """Sigma of the noise on the radio distance that a radio learns with each frame."""
 BUSY_BIN_S: Final = 0.25
-CLASS_COUNT: Final = len(TrafficClass)
-EPSILON_S: Final = 1e-9
-"""Intervals that overlap by less than this only touch, up to rounding."""
-
-Records = NDArray[Any]
-Record = Any
-
-SIGNAL: Final = np.dtype(
-    [
-        ("start_s", "f8"),
-        ("end_s", "f8"),
-        ("distance_m", "f8"),  # As the receiver measured it.
-        ("frame_id", "i8"),  # Stands for the bytes after the link header.
-        ("header", "i8"),
-        ("sender", "i4"),
-        ("recipient", "i4"),
-        ("length", "i4"),
-        ("class_bytes", "i2", CLASS_COUNT),
-    ],
-    align=True,
-)
-RADIO: Final = np.dtype(
-    [
-        ("is_on", "?"),
-        ("channel", "i8"),
-        ("listening_since_s", "f8"),
-        ("busy_until_s", "f8"),
-        ("random_state", "u8"),
-        ("outgoing_index", "i8"),
-        ("outgoing_count", "i8"),
-        ("arrival_index", "i8"),
-        ("arrival_count", "i8"),
-        ("frames_sent", "i8"),
-        ("frames_received", "i8"),
-        ("frames_lost", "i8"),
-        ("frames_collided", "i8"),
-        ("frames_missed", "i8"),
-        ("frames_dropped", "i8"),
-        ("sent_bytes", "i8", CLASS_COUNT + 1),  # By class, and then in all.
-        ("received_bytes", "i8", CLASS_COUNT + 1),
-    ],
-    align=True,
-)
-CARRIER: Final = np.dtype([("start_s", "f8"), ("end_s", "f8"), ("sender", "i8")])
 
 
 class Channel(NamedTuple):
-    """Arrays are indexed by node id first, unless stated."""
+    """The `Phy` of all simulated radios. Arrays are indexed by node id first, unless stated."""
 
     is_shared: bool
     byte_time_s: float
@@ -102,58 +64,17 @@ class Channel(NamedTuple):
     busy_s: FloatArray
     """The air time in each `BUSY_BIN_S`."""
 
-
-@compile_inner_kernel
-def draw_uniform(radio: Record) -> float:
-    radio.random_state += np.uint64(0x9E3779B97F4A7C15)
-    return (float(mix_bits(radio.random_state) >> np.uint64(11)) + 0.5) / 2.0**53
-
-
-@compile_inner_kernel
-def compute_air_time(channel: Channel, length: int) -> float:
-    return (length + FRAME_OVERHEAD_BYTES) * channel.byte_time_s
-
-
-@compile_inner_kernel
-def tune_radio(radio: Record, now: float, index: int) -> None:
-    """The radio must have nothing left to send."""
-    if radio.channel != index:
-        radio.channel, radio.listening_since_s = index, now + TURNAROUND_S
-
-
-@compile_inner_kernel
-def sense_carrier(channel: Channel, node: int, now: float, duration_s: float) -> bool:
-    """Return whether a sender in range was on the air while the radio listened for `duration_s`."""
-    radio = channel.radios[node]
-    since_s = max(now - duration_s, radio.listening_since_s)
-    for index in range(channel.carrier_counts[radio.channel] if since_s <= now else 0):
-        carrier = channel.carriers[radio.channel, index]
-        is_concurrent = carrier.start_s <= now and carrier.end_s > since_s + EPSILON_S
-        if is_concurrent and get_link(channel.links, carrier.sender, node)[1] != OUT_OF_RANGE:
-            return True
-    return False
-
-
-@compile_inner_kernel
-def transmit_frame(channel: Channel, node: int, now: float, recipient: int, length: int) -> Record:
-    """Send a frame after those that the radio is committed to. The caller adds its content."""
-    radio = channel.radios[node]
-    start_s = max(now, radio.busy_until_s)
-    if channel.is_shared and radio.outgoing_count == 0:
-        start_s = max(now, radio.listening_since_s) + TURNAROUND_S
-    index = (radio.outgoing_index + radio.outgoing_count) % channel.outgoing.shape[1]
-    signal: Record = channel.outgoing[node, index]
-    radio.outgoing_count += 1
-    signal.start_s, signal.end_s = start_s, start_s + compute_air_time(channel, length)
-    signal.sender, signal.recipient, signal.length = node, recipient, length
-    for traffic_class in range(CLASS_COUNT):
-        signal.class_bytes[traffic_class] = 0
-    radio.busy_until_s = radio.listening_since_s = signal.end_s
-    if channel.is_shared:
-        carrier = channel.carriers[radio.channel, channel.carrier_counts[radio.channel]]
-        channel.carrier_counts[radio.channel] += 1
-        carrier.start_s, carrier.end_s, carrier.sender = start_s, signal.end_s, node
-    return signal
+    @staticmethod
+    @compile_inner_kernel
+    def sense_carrier(channel: "Channel", node: int, now: float, duration_s: float) -> bool:
+        radio = channel.radios[node]
+        since_s = max(now - duration_s, radio.listening_since_s)
+        for index in range(channel.carrier_counts[radio.channel] if since_s <= now else 0):
+            carrier = channel.carriers[radio.channel, index]
+            is_concurrent = carrier.start_s <= now and carrier.end_s > since_s + EPSILON_S
+            if is_concurrent and get_link(channel.links, carrier.sender, node)[1] != OUT_OF_RANGE:
+                return True
+        return False
 
 
 @compile_inner_kernel
@@ -165,31 +86,6 @@ def get_next_frame_time(channel: Channel, node: int) -> float:
     if radio.arrival_count:
         time_s = min(time_s, channel.arrivals[node, radio.arrival_index].end_s)
     return time_s
-
-
-@compile_inner_kernel
-def has_arrival(channel: Channel, node: int, now: float) -> bool:
-    radio = channel.radios[node]
-    return bool(radio.arrival_count and channel.arrivals[node, radio.arrival_index].end_s <= now)
-
-
-@compile_inner_kernel
-def has_backlog_from(channel: Channel, node: int, sender: int) -> bool:
-    """Return whether a frame of `sender` has ended, and waits for the radio's budget."""
-    radio = channel.radios[node]
-    for index in range(radio.arrival_index, radio.arrival_index + radio.arrival_count):
-        if channel.arrivals[node, index % channel.arrivals.shape[1]].sender == sender:
-            return True
-    return False
-
-
-@compile_inner_kernel
-def pop_arrival(channel: Channel, node: int) -> Record:
-    radio = channel.radios[node]
-    signal = channel.arrivals[node, radio.arrival_index]
-    radio.arrival_index = (radio.arrival_index + 1) % channel.arrivals.shape[1]
-    radio.arrival_count -= 1
-    return signal
 
 
 @compile_inner_kernel

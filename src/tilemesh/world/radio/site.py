@@ -11,6 +11,7 @@ import numpy as np
 
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.kernels import compile_kernel
+from tilemesh.kernels.hashing import mix_bits
 from tilemesh.protocol.geometry import Vector
 from tilemesh.scenario.schema import Scenario
 from tilemesh.world.arrays import FloatArray
@@ -93,15 +94,6 @@ class RadioSite:
             face_count += is_steep[faces[0]]
             start_m += float(hits_m[0]) + _RAY_OFFSET_M
         return math.ceil(face_count / 2)
-
-
-@compile_kernel
-def mix_bits(value: np.uint64) -> np.uint64:
-    """Return the SplitMix64 output for the state `value`."""
-    value += np.uint64(0x9E3779B97F4A7C15)
-    value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    return value ^ (value >> np.uint64(31))
 
 
 @compile_kernel

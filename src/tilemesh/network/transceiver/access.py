@@ -4,22 +4,18 @@ import math
 from typing import Final
 
 from tilemesh.kernels import compile_inner_kernel
-from tilemesh.protocol.radio import (
-    QUEUE_FRAMES,
-    TURNAROUND_S,
-)
-from tilemesh.world.radio.channel import (
+from tilemesh.network.transceiver.bursts import release_frames, send_burst
+from tilemesh.network.transceiver.phy import (
     EPSILON_S,
-    Channel,
+    Phy,
     Record,
     compute_air_time,
     draw_uniform,
     sense_carrier,
     tune_radio,
 )
-from tilemesh.world.radio.transceiver.bursts import release_frames, send_burst
-from tilemesh.world.radio.transceiver.sessions import continue_session
-from tilemesh.world.radio.transceiver.state import (
+from tilemesh.network.transceiver.sessions import continue_session
+from tilemesh.network.transceiver.state import (
     DEMAND_MEMORY,
     GRANT_COUNT,
     LOAD_GAIN,
@@ -37,6 +33,10 @@ from tilemesh.world.radio.transceiver.state import (
     measure_backlog,
     uses_sessions,
 )
+from tilemesh.protocol.radio import (
+    QUEUE_FRAMES,
+    TURNAROUND_S,
+)
 
 _POLL_S: Final = TURNAROUND_S / 5
 """A query follows an answer's carrier sooner than another sender can find the channel idle."""
@@ -44,7 +44,7 @@ _POLL_S: Final = TURNAROUND_S / 5
 
 @compile_inner_kernel
 def _back_off(
-    channel: Channel, units: Transceivers, node: int, slot: Record, now: float, has_failed: bool
+    channel: Phy, units: Transceivers, node: int, slot: Record, now: float, has_failed: bool
 ) -> None:
     """A failure grows the window. Only on one busy channel does it grow large."""
     peer, frame_s, tuning = units.peers[node, slot.peer], units.frame_time_s, units.tuning
@@ -75,7 +75,7 @@ def _back_off(
 
 
 @compile_inner_kernel
-def _choose_slot(channel: Channel, units: Transceivers, node: int, now: float) -> tuple[int, float]:
+def _choose_slot(channel: Phy, units: Transceivers, node: int, now: float) -> tuple[int, float]:
     """Expire waits for answers. Return the frame to send or -1, and when the next is ready."""
     best_index, best_rank, next_s = -1, math.inf, math.inf
     for index in range(QUEUE_FRAMES):
@@ -101,7 +101,7 @@ def _choose_slot(channel: Channel, units: Transceivers, node: int, now: float) -
 
 @compile_inner_kernel
 def _find_departure(
-    channel: Channel, units: Transceivers, node: int, slot: Record, now: float
+    channel: Phy, units: Transceivers, node: int, slot: Record, now: float
 ) -> float:
     """Return when the radio may stop listening to send `slot`.
 
@@ -125,7 +125,7 @@ def _find_departure(
 
 
 @compile_inner_kernel
-def _get_listening_ratio(channel: Channel, units: Transceivers, state: Record, now: float) -> float:
+def _get_listening_ratio(channel: Phy, units: Transceivers, state: Record, now: float) -> float:
     """Return the time for which a radio listens, per time that it has sent."""
     is_in_demand = now - state.heard_s < DEMAND_MEMORY * units.frame_time_s
     tuning = units.tuning
@@ -135,7 +135,7 @@ def _get_listening_ratio(channel: Channel, units: Transceivers, state: Record, n
 
 
 @compile_inner_kernel
-def _await_answer(channel: Channel, units: Transceivers, node: int, now: float) -> float:
+def _await_answer(channel: Phy, units: Transceivers, node: int, now: float) -> float:
     """Listen while an answer may be on the air, and then ask again for one that was lost.
 
     A carrier only decides what is sent next. No frame counts as delivered without its
@@ -173,7 +173,7 @@ def _await_answer(channel: Channel, units: Transceivers, node: int, now: float) 
 
 
 @compile_inner_kernel
-def access_medium(channel: Channel, units: Transceivers, node: int, now: float) -> float:
+def access_medium(channel: Phy, units: Transceivers, node: int, now: float) -> float:
     """Start a carrier sense or a burst, or listen. Return when to do so next."""
     state, radio, frame_s = units.states[node], channel.radios[node], units.frame_time_s
     sensing_index, state.sensing_slot = state.sensing_slot - 1, 0

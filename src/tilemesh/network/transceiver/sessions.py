@@ -6,10 +6,9 @@ both radios retune, and stay until the backlog is sent. Other senders find the r
 """
 
 from tilemesh.kernels import compile_inner_kernel
-from tilemesh.protocol.radio import MAX_CHANNEL_COUNT
-from tilemesh.world.radio.channel import Channel, sense_carrier, tune_radio
-from tilemesh.world.radio.transceiver.bursts import send_burst
-from tilemesh.world.radio.transceiver.state import (
+from tilemesh.network.transceiver.bursts import send_burst
+from tilemesh.network.transceiver.phy import Phy, sense_carrier, tune_radio
+from tilemesh.network.transceiver.state import (
     BURST_FRAMES,
     DEMAND_MEMORY,
     MAX_SESSION_ATTEMPT_COUNT,
@@ -19,6 +18,7 @@ from tilemesh.world.radio.transceiver.state import (
     Transceivers,
     find_slot,
 )
+from tilemesh.protocol.radio import MAX_CHANNEL_COUNT
 
 
 @compile_inner_kernel
@@ -38,7 +38,7 @@ def extend_session(units: Transceivers, node: int, peer_id: int, now: float, tur
 
 
 @compile_inner_kernel
-def continue_session(channel: Channel, units: Transceivers, node: int, now: float) -> float:
+def continue_session(channel: Phy, units: Transceivers, node: int, now: float) -> float:
     """Listen or send in the session, and return when to do so next; or end it and return `now`."""
     state, radio, frame_s = units.states[node], channel.radios[node], units.frame_time_s
     peer_id = state.session_peer - 1

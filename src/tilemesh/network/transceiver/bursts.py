@@ -3,23 +3,18 @@
 import math
 
 from tilemesh.kernels import compile_inner_kernel
-from tilemesh.protocol.radio import (
-    EVERY_NODE,
-    QUEUE_FRAMES,
-    TURNAROUND_S,
-)
-from tilemesh.world.radio.channel import (
+from tilemesh.network.transceiver.phy import (
     CLASS_COUNT,
     EPSILON_S,
     MAX_BACKLOG_FRAMES,
-    Channel,
+    Phy,
     Record,
     Records,
     compute_air_time,
     draw_uniform,
     transmit_frame,
 )
-from tilemesh.world.radio.transceiver.state import (
+from tilemesh.network.transceiver.state import (
     ACK_BYTES,
     AIR_BROADCAST,
     AIR_FIRST_ATTEMPT,
@@ -43,6 +38,11 @@ from tilemesh.world.radio.transceiver.state import (
     get_bits,
     measure_backlog,
     uses_sessions,
+)
+from tilemesh.protocol.radio import (
+    EVERY_NODE,
+    QUEUE_FRAMES,
+    TURNAROUND_S,
 )
 
 
@@ -70,7 +70,7 @@ def release_frames(
 
 
 @compile_inner_kernel
-def handle_ack(channel: Channel, units: Transceivers, node: int, signal: Record) -> None:
+def handle_ack(channel: Phy, units: Transceivers, node: int, signal: Record) -> None:
     state, peer, header = units.states[node], units.peers[node, signal.sender], signal.header
     delay_s = signal.end_s - peer.sent_s
     peer.delay_s += 0.25 * (max(delay_s, peer.delay_s * (peer.failure_count > 0)) - peer.delay_s)
@@ -95,7 +95,7 @@ def handle_ack(channel: Channel, units: Transceivers, node: int, signal: Record)
 
 @compile_inner_kernel
 def _list_burst(
-    channel: Channel, slots: Records, peer_id: int, limit_s: float
+    channel: Phy, slots: Records, peer_id: int, limit_s: float
 ) -> tuple[int, int, float]:
     """Return the next burst: the current block, and then new frames, within `limit_s`.
 
@@ -120,7 +120,7 @@ def _list_burst(
 
 @compile_inner_kernel
 def _needs_probe(
-    channel: Channel, units: Transceivers, node: int, peer: Record, count: int, burst_s: float
+    channel: Phy, units: Transceivers, node: int, peer: Record, count: int, burst_s: float
 ) -> bool:
     tuning, frame_s = units.tuning, units.frame_time_s
     if uses_sessions(channel):
@@ -135,9 +135,7 @@ def _needs_probe(
 
 
 @compile_inner_kernel
-def send_burst(
-    channel: Channel, units: Transceivers, node: int, first: Record, now: float
-) -> float:
+def send_burst(channel: Phy, units: Transceivers, node: int, first: Record, now: float) -> float:
     """Send to the recipient of the slot `first`, and return when the radio is free again."""
     state, peer_id, frame_s = units.states[node], first.peer, units.frame_time_s
     peer, radio = units.peers[node, peer_id], channel.radios[node]
@@ -193,7 +191,7 @@ def send_burst(
 
 @compile_inner_kernel
 def _send_probe(
-    channel: Channel, units: Transceivers, node: int, peer_id: int, header: int, now: float
+    channel: Phy, units: Transceivers, node: int, peer_id: int, header: int, now: float
 ) -> None:
     """Ask for the acknowledgement of the current block, and for a turn for the other frames."""
     peer, block_count, backlog_s = units.peers[node, peer_id], 0, 0.0
@@ -212,7 +210,7 @@ def _send_probe(
 
 @compile_inner_kernel
 def _send_slot(
-    channel: Channel, node: int, slot: Record, recipient: int, header: int, now: float
+    channel: Phy, node: int, slot: Record, recipient: int, header: int, now: float
 ) -> None:
     signal = transmit_frame(channel, node, now, recipient, slot.length)
     signal.frame_id, signal.header = slot.frame_id, header

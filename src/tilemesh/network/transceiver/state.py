@@ -6,19 +6,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_inner_kernel
+from tilemesh.network.transceiver.phy import (
+    CLASS_COUNT,
+    Phy,
+    Record,
+    Records,
+    compute_air_time,
+)
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import (
     LINK_HEADER_BYTES,
     MAX_CHANNEL_COUNT,
     TURNAROUND_S,
     SendOutcome,
-)
-from tilemesh.world.radio.channel import (
-    CLASS_COUNT,
-    Channel,
-    Record,
-    Records,
-    compute_air_time,
 )
 
 RECEPTION: Final = -1
@@ -253,7 +253,7 @@ def get_bits(header: int, shift: int, count: int) -> int:
 
 
 @compile_inner_kernel
-def uses_sessions(channel: Channel) -> bool:
+def uses_sessions(channel: Phy) -> bool:
     return channel.is_shared and len(channel.carrier_counts) > 1
 
 
@@ -290,7 +290,7 @@ def find_slot(slots: Records, peer_id: int) -> int:
 
 
 @compile_inner_kernel
-def measure_backlog(channel: Channel, slots: Records, peer_id: int) -> float:
+def measure_backlog(channel: Phy, slots: Records, peer_id: int) -> float:
     """Return the air time of the frames for `peer_id`."""
     backlog_s = 0.0
     for slot in slots:

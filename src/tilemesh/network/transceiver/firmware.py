@@ -3,30 +3,30 @@
 import math
 
 from tilemesh.kernels import compile_inner_kernel
-from tilemesh.protocol.radio import (
-    QUEUE_FRAMES,
-)
-from tilemesh.world.radio.channel import (
-    Channel,
+from tilemesh.network.transceiver.access import access_medium
+from tilemesh.network.transceiver.bursts import handle_ack, release_frames
+from tilemesh.network.transceiver.phy import (
+    Phy,
     Record,
     draw_uniform,
     has_arrival,
     has_backlog_from,
     pop_arrival,
 )
-from tilemesh.world.radio.transceiver.access import access_medium
-from tilemesh.world.radio.transceiver.bursts import handle_ack, release_frames
-from tilemesh.world.radio.transceiver.receiver import handle_frame, send_ack
-from tilemesh.world.radio.transceiver.state import (
+from tilemesh.network.transceiver.receiver import handle_frame, send_ack
+from tilemesh.network.transceiver.state import (
     ACK,
     CANCELLED,
     Transceivers,
     get_bits,
 )
+from tilemesh.protocol.radio import (
+    QUEUE_FRAMES,
+)
 
 
 @compile_inner_kernel
-def queue_frame(channel: Channel, units: Transceivers, node: int, now: float, new: Record) -> None:
+def queue_frame(channel: Phy, units: Transceivers, node: int, now: float, new: Record) -> None:
     """Hosts exchange at the same instants, so a first attempt is spread over half an interval."""
     peer, slots, is_first = units.peers[node, new.peer], units.slots[node], True
     free_index = 0
@@ -51,7 +51,7 @@ def reset_peer(units: Transceivers, node: int, peer_id: int, is_accepted: bool) 
 
 
 @compile_inner_kernel
-def run_transceiver(channel: Channel, units: Transceivers, node: int, now: float) -> float:
+def run_transceiver(channel: Phy, units: Transceivers, node: int, now: float) -> float:
     """Do what is due at `now`, and return the time of the next timer."""
     state = units.states[node]
     while has_arrival(channel, node, now):

@@ -3,20 +3,15 @@
 import math
 
 from tilemesh.kernels import compile_inner_kernel
-from tilemesh.protocol.radio import (
-    EVERY_NODE,
-    QUEUE_FRAMES,
-    TURNAROUND_S,
-)
-from tilemesh.world.radio.channel import (
+from tilemesh.network.transceiver.phy import (
     EPSILON_S,
-    Channel,
+    Phy,
     Record,
     compute_air_time,
     transmit_frame,
 )
-from tilemesh.world.radio.transceiver.sessions import extend_session
-from tilemesh.world.radio.transceiver.state import (
+from tilemesh.network.transceiver.sessions import extend_session
+from tilemesh.network.transceiver.state import (
     ACK,
     ACK_BYTES,
     AIR_ACK,
@@ -43,10 +38,15 @@ from tilemesh.world.radio.transceiver.state import (
     measure_backlog,
     uses_sessions,
 )
+from tilemesh.protocol.radio import (
+    EVERY_NODE,
+    QUEUE_FRAMES,
+    TURNAROUND_S,
+)
 
 
 @compile_inner_kernel
-def handle_frame(channel: Channel, units: Transceivers, node: int, signal: Record) -> None:
+def handle_frame(channel: Phy, units: Transceivers, node: int, signal: Record) -> None:
     state, peer = units.states[node], units.peers[node, signal.sender]
     header, now = signal.header, signal.end_s
     kind, block = get_bits(header, 0, 2), get_bits(header, 2, 3)
@@ -83,7 +83,7 @@ def handle_frame(channel: Channel, units: Transceivers, node: int, signal: Recor
 
 @compile_inner_kernel
 def _reserve_turn(
-    channel: Channel,
+    channel: Phy,
     units: Transceivers,
     node: int,
     has_priority: int,
@@ -118,7 +118,7 @@ def _reserve_turn(
 
 @compile_inner_kernel
 def _grant_turn(
-    channel: Channel,
+    channel: Phy,
     units: Transceivers,
     node: int,
     peer: Record,
@@ -139,7 +139,7 @@ def _grant_turn(
 
 
 @compile_inner_kernel
-def send_ack(channel: Channel, units: Transceivers, node: int, peer_id: int, now: float) -> None:
+def send_ack(channel: Phy, units: Transceivers, node: int, peer_id: int, now: float) -> None:
     state, peer, radio = units.states[node], units.peers[node, peer_id], channel.radios[node]
     if radio.outgoing_count + MAX_ACK_COPIES + MAX_BURST_FRAMES > channel.outgoing.shape[1]:
         return
