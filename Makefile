@@ -39,7 +39,7 @@ test-lowest: $(INSTALLED)
 	$(LOWEST)/bin/tilemesh inspect demo --set building.kind=mesh \
 		--set building.path=$(abspath $(LOWEST))/map.glb --output $(LOWEST)/inspection.png
 
-# The tests' TAK server has its own environment: with its lxml, pycollada would parse differently.
+# The tests' TAK server has its own environment, since it needs an old setuptools.
 $(TAKY)/bin/taky: | $(INSTALLED)
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python $(TAKY)
 	$(BIN)/uv pip install --quiet --python $(TAKY)/bin/python taky==0.10 'setuptools<81'

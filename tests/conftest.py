@@ -10,6 +10,8 @@ import tilemesh.cli  # noqa: F401
 pytest.register_assert_rewrite("testbed")
 
 LONG_TEST_PREFIXES = (
+    "tests/adapters/test_mujoco.py",
+    "tests/adapters/test_node_command.py",
     "tests/cli/test_hardware_driver.py",
     "tests/faults/",
     "tests/independent/test_real_processes.py",

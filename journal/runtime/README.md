@@ -12,6 +12,8 @@ Drivers, hosts, clocks and commands.
 | [first-start](decisions/first-start.md) | Compile kernels on all cores, and build the ground truth during the flight |
 | [launch-ids](decisions/launch-ids.md) | Launch ids, and mission time from beacons |
 | [incident](decisions/incident.md) | Tablets hold the site's history, and each sortie has its own range of epochs |
+| [driver-loop](decisions/driver-loop.md) | Four device interfaces and one loop, and one medium access for simulated and plain radios |
+| [adapters](decisions/adapters.md) | UDP, MAVLink and ROS 2 adapters, and MuJoCo as their counterpart |
 | [thousand-processes](decisions/thousand-processes.md) | `field-1000` as 1,001 processes, on one host and on eight |
 
 ## Bugs

@@ -369,6 +369,11 @@ def test_stl_reads_the_same_however_it_is_saved(tmp_path, content):
     assert np.array_equal(read_content(tmp_path / "site.STL", content).triangles, [TRIANGLE])
 
 
+def test_collada_comment_among_numbers_is_skipped(tmp_path):
+    content = encode_collada(primitive="triangles", indices="<p>0 1 <!-- last corner --> 2</p>")
+    assert len(read_content(tmp_path / "site.dae", content).triangles) == 1
+
+
 def test_collada_components_are_instanced_with_their_transforms(tmp_path):
     instance = '<instance_node url="#component"/>'
     transform = "<translate>10 0 0</translate><rotate>0 0 1 90</rotate><scale>2 1 1</scale>"

@@ -1,13 +1,17 @@
 """`tilemesh plan`, `node` and `collect`: one mission across several hosts."""
 
+import re
+import signal
 import time
+from enum import StrEnum
 from functools import partial
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NoReturn
 
 import typer
 
 from tilemesh.cli.arguments import (
+    INTERRUPTED_EXIT_CODE,
     OutputDirectory,
     Overrides,
     ScenarioSource,
@@ -18,7 +22,13 @@ from tilemesh.cli.arguments import (
     ViewerPort,
 )
 from tilemesh.protocol.mission import get_tablet_name
+from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
+
+
+class _LaunchChoice(StrEnum):
+    NEW = "new"
+    RESUME = "resume"
 
 
 def plan_hosts(
@@ -44,26 +54,33 @@ def plan_hosts(
     from tilemesh.runtime.deployment.deployment import plan_deployment
     from tilemesh.runtime.deployment.host_assignment import list_host_warnings
     from tilemesh.runtime.deployment.hosts_file import list_address_warnings, read_hosts
+    from tilemesh.runtime.deployment.node_config import list_addresses
     from tilemesh.runtime.options import RunOptions
     from tilemesh.runtime.run_directory import RunDirectory
     from tilemesh.world.inspection.memory import check_memory
     from tilemesh.world.world import build_world
 
     check_extensions(scenario)
-    hosts = read_hosts(hosts_path, scenario.swarm.drones + 1)
+    hosts = read_hosts(hosts_path, scenario.swarm.drones + len(scenario.all_tablets))
     directory = RunDirectory(output_directory)
     directory.check_unused()
     world = build_world(scenario)
     check_memory(world)
     config = plan_deployment(world, hosts, directory.path, start_in_s, RunOptions(speed=speed))
-    for warning in (*list_address_warnings(hosts), *list_host_warnings(directory.read_plan())):
+    plan = directory.read_plan()
+    for warning in (*list_address_warnings(hosts), *list_host_warnings(plan)):
         typer.echo(f"warning: {warning}", err=True)
     start = time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(config.start_unix_s))
     if scenario.building.kind == "site":
         typer.echo(
-            f"The mission starts at {start}. Copy {output_directory} to each drone, and call "
-            "tilemesh.hardware.run_node there with the drone's name from nodes/ and its devices."
+            f"Copy {output_directory} to each drone and tablet, and start the tablet last, with "
+            f"`tilemesh node --config {output_directory / 'configs' / 'NAME.json'} --devices FILE` "
+            "or with tilemesh.hardware.run_node. The tablet's start is the launch."
         )
+        for name, (address, port) in zip(
+            plan.list_names(plan.node_ids), list_addresses(config), strict=True
+        ):
+            typer.echo(f"  {name}: UDP {address}:{port}")
         return
     typer.echo(f"The mission starts at {start}. Copy {output_directory} to each host, and run:")
     for index, host in enumerate(hosts):
@@ -78,11 +95,24 @@ def run_planned_nodes(
         Path,
         typer.Option("--config", metavar="FILE", help="A file in configs/: one node or one host."),
     ],
+    devices_path: Annotated[
+        Path | None,
+        typer.Option("--devices", metavar="FILE", help="Use the real devices of this TOML file."),
+    ] = None,
+    launch: Annotated[
+        _LaunchChoice | None,
+        typer.Option(help="For a tablet with --devices that finds the records of a flight."),
+    ] = None,
     viewer: Viewer = True,
     viewer_host: ViewerHost = "127.0.0.1",
     viewer_port: ViewerPort = 0,
 ) -> None:
     """Run one planned node, or all of one host's, until the mission ends. Repeat it to restart."""
+    if devices_path is not None:
+        page_address = (viewer_host, viewer_port) if viewer else None
+        _run_on_devices(config_path, devices_path, launch, page_address)
+    if launch is not None:
+        raise ScenarioError("--launch needs --devices; simulated nodes fly the planned launch")
     from tilemesh.cli.compilation import report_compilation
     from tilemesh.evaluation.earlier_recordings import build_stored_world
     from tilemesh.evaluation.flown_world import restore_mesh_keys
@@ -121,6 +151,35 @@ def run_planned_nodes(
     for problem in (*record.violations, *record.invalid_reasons):
         typer.echo(problem, err=True)
     raise typer.Exit(0 if record.valid and not record.violations else 1)
+
+
+def _run_on_devices(
+    config_path: Path,
+    devices_path: Path,
+    launch: _LaunchChoice | None,
+    page_address: tuple[str, int] | None,
+) -> NoReturn:
+    from tilemesh.adapters.node import AdapterNode
+    from tilemesh.cli.compilation import report_compilation
+    from tilemesh.hardware import LaunchError, create_endpoint
+
+    node, endpoint = AdapterNode(config_path, devices_path), None
+    if launch is not None and node.tablet_number is None:
+        raise ScenarioError(f"--launch is for a tablet, and {config_path} is that of {node.name}")
+    if page_address and node.tablet_number is not None:
+        endpoint = create_endpoint(*page_address, node.directory.path, node.tablet_number)
+        typer.echo(f"{node.name.capitalize()}: {endpoint.url}")
+    for signal_number in (signal.SIGTERM, signal.SIGHUP):  # The drone then lands.
+        if signal.getsignal(signal_number) is signal.SIG_DFL:
+            signal.signal(signal_number, signal.default_int_handler)
+    try:
+        with report_compilation():
+            failure = node.run(endpoint, None if launch is None else launch.value, typer.echo)
+    except KeyboardInterrupt:
+        raise typer.Exit(INTERRUPTED_EXIT_CODE) from None
+    except LaunchError as error:
+        raise ScenarioError(re.sub(r'launch="(\w+)"', r"--launch \1", str(error))) from error
+    raise typer.Exit(1 if failure else 0)
 
 
 def collect_hosts(

@@ -10,6 +10,7 @@ import typer
 from tilemesh.cli.deploy import collect_hosts, plan_hosts, run_planned_nodes
 from tilemesh.cli.evaluate import audit_promises, replay_logs, write_reports
 from tilemesh.cli.inspect import inspect_scenario
+from tilemesh.cli.mujoco import fly_in_mujoco
 from tilemesh.cli.recover import recover_shards
 from tilemesh.cli.run import create_flight_command
 from tilemesh.cli.sweep import sweep_parameters
@@ -27,6 +28,7 @@ app.command("run", help="Fly a mission with one process per node.")(create_fligh
 app.command("simulate", help="Fly a mission in virtual time, repeatably from its seed.")(
     create_flight_command("simulate")
 )
+app.command("mujoco")(fly_in_mujoco)
 app.command("plan")(plan_hosts)
 app.command("node")(run_planned_nodes)
 app.command("collect")(collect_hosts)

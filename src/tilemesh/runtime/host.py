@@ -7,7 +7,6 @@ called again.
 import math
 import traceback
 from collections.abc import Callable
-from typing import Any
 
 from tilemesh.nodes.mesh_node import SENSOR_PIXEL_BYTES
 from tilemesh.runtime.disk import SqliteDisk
@@ -71,11 +70,6 @@ class NodeHost(NodeLoop):
     def run_tablet_hook(self, get_time: Callable[[], float]) -> None:
         if (hook := self._mission.options.tablet_hook) and not self._has_limits:
             self.start_hook(hook, get_time)
-
-    def set_radio_counters(self, counters: dict[str, Any]) -> None:
-        """The driver calls this before `telemetry_s`, and before `shut_down`."""
-        for name, value in counters.items():
-            setattr(self.counters, name, value)
 
     def run_until(self, until_s: float) -> None:
         """Do the work that is due before `until_s`."""

@@ -90,6 +90,11 @@ class NodeLoop:
         """Return what the node has finished for its transceiver since the last exchange."""
         return self._port.pop_batch()
 
+    def set_radio_counters(self, counters: dict[str, Any]) -> None:
+        """The driver calls this before `telemetry_s`, and before the last record."""
+        for name, value in counters.items():
+            setattr(self.counters, name, value)
+
     def advance(self, now: float) -> None:
         """Do the work that is due at `now`, and set `wake_s`."""
         if now >= self.blocked_until and not self._has_node:

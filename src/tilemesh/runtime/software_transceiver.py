@@ -7,7 +7,7 @@ An acknowledgement that a radio addresses to itself announces its channel to a `
 """
 
 import secrets
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any, Final, NamedTuple
 
@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_inner_kernel, compile_kernel
-from tilemesh.network.link import frames
 from tilemesh.network.transceiver import headers
 from tilemesh.network.transceiver.commands import (
     COMMAND,
@@ -127,7 +126,6 @@ class SoftwareTransceiver:
     ) -> None:
         """Without `has_channels`, all nodes hear one channel, so a broadcast is sent once."""
         load_transceiver_kernels()
-        self.has_received = False
         self._node_id, self._plan, self._radio = node_id, plan, radio
         self._clock, self._has_channels = MonotonicClock(get_time), has_channels
         self._phy, self._units = _create_state(len(plan.node_ids), plan.radio)
@@ -140,6 +138,21 @@ class SoftwareTransceiver:
         self._frame_count, self._timer_at = 0, 0.0
         self._outgoing: deque[tuple[float, Transmission]] = deque()
         self._events: list[RadioEvent] = []
+        self._sent_count = self._received_count = self._received_bytes = 0
+        self._sent_bytes: Counter[str] = Counter()
+
+    @property
+    def has_received(self) -> bool:
+        return self._received_count > 0
+
+    def get_counters(self) -> dict[str, Any]:
+        """Return fields of `runtime.records.Counters`. A receiver cannot tell the classes apart."""
+        return {
+            "frames_sent": self._sent_count,
+            "frames_received": self._received_count,
+            "sent_bytes": dict(self._sent_bytes),
+            "received_bytes": {"link": self._received_bytes},
+        }
 
     def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]:
         return self.run_interval(commands, 0)
@@ -154,9 +167,7 @@ class SoftwareTransceiver:
             self._run_kernels(now, np.array(words, np.int64).view(COMMAND))
         for _ in range(_MAX_STEP_COUNT):
             while self._outgoing and self._outgoing[0][0] <= now:
-                self._radio.send_frame(self._outgoing.popleft()[1])
-                self._state["outgoing_index"] = (self._state["outgoing_index"] + 1) % OUTGOING_COUNT
-                self._state["outgoing_count"] -= 1
+                self._send_next_frame()
             if now >= end_at or len(self._events) >= QUEUE_FRAMES:
                 break
             wake_at = min(
@@ -170,6 +181,17 @@ class SoftwareTransceiver:
                 self._run_kernels(now)
         events, self._events = self._events, []
         return events
+
+    def _send_next_frame(self) -> None:
+        _, transmission = self._outgoing.popleft()
+        self._state["outgoing_index"] = (self._state["outgoing_index"] + 1) % OUTGOING_COUNT
+        self._state["outgoing_count"] -= 1
+        self._radio.send_frame(transmission)
+        self._sent_count += 1
+        self._sent_bytes["link"] += len(transmission.frame) + FRAME_OVERHEAD_BYTES
+        for traffic_class, byte_count in transmission.class_bytes:
+            self._sent_bytes[traffic_class.name.lower()] += byte_count
+            self._sent_bytes["link"] -= byte_count
 
     def _read_time(self) -> float:
         self._clock.update_time()
@@ -194,7 +216,7 @@ class SoftwareTransceiver:
         data, distance_m, age_s = received
         is_broadcast = headers.is_broadcast(data)
         packet = Packet(self._node_id, 0, data) if is_broadcast else headers.decode_packet(data)
-        if packet is None or (is_broadcast and frames.get_sender(data) == self._node_id):
+        if packet is None:
             return
         if not is_broadcast:
             is_peer = packet.sender != self._node_id and packet.sender < len(self._channels)
@@ -202,10 +224,11 @@ class SoftwareTransceiver:
                 return
             if packet.kind != ACK:
                 self._channels[packet.sender] = packet.channel
-        self.has_received, busy_at = True, float(self._state["busy_until_s"])
+        air_bytes, busy_at = len(data) + FRAME_OVERHEAD_BYTES, float(self._state["busy_until_s"])
+        self._received_count += 1
+        self._received_bytes += air_bytes
         if busy_at < now + MAX_BACKLOG_FRAMES * self._units.frame_time_s:
-            air_s = (len(data) + FRAME_OVERHEAD_BYTES) * self._phy.byte_time_s
-            self._state["busy_until_s"] = max(now, busy_at + air_s)
+            self._state["busy_until_s"] = max(now, busy_at + air_bytes * self._phy.byte_time_s)
         recipient = EVERY_NODE if is_broadcast else self._node_id
         signal = now, now, distance_m, 0, packet.header, packet.sender, recipient, len(data), 0
         self._phy.arrivals[self._node_id, 0], self._state["arrival_count"] = signal, 1

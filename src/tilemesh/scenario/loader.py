@@ -37,7 +37,7 @@ def load_scenario(
     working directory. Raises ScenarioError for all bad input.
     """
     path = _find_scenario_file(source)
-    document = _read_document(path)
+    document = read_document(path)
     _resolve_building_path(document, path.parent)
     for override in overrides:
         _apply_override(document, override)
@@ -80,7 +80,7 @@ def _find_scenario_file(source: str | Path) -> Path:
     return Path(source)
 
 
-def _read_document(path: Path) -> dict[str, Any]:
+def read_document(path: Path) -> dict[str, Any]:
     text = read_text_file(path, MAX_SCENARIO_CHARACTERS)
     try:
         return tomllib.loads(text)

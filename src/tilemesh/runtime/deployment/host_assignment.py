@@ -19,6 +19,8 @@ _MEMBER_WEIGHT: Final = 1000
 
 def assign_hosts(plan: MissionPlan, host_count: int) -> list[int]:
     """Return each node's host index. Tablet 0 is on host 0, and host loads are even."""
+    if host_count == len(plan.node_ids):
+        return list(plan.node_ids)
     node_hosts = [0, *_color_replicas(plan, host_count).values()]
     node_counts = Counter(node_hosts)
     for _ in range(plan.drone_count - plan.replica_count):

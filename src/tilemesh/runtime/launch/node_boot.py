@@ -54,6 +54,7 @@ class NodeBoot(NodeLoop):
         port = RadioPort(plan, radio, seed, QUEUE_FRAMES - 1)  # One slot is for a launch beacon.
         super().__init__(directory, plan, node_id, create_node, platform, sensor, port, disk, True)
         self.sensor_s = 0.0
+        self._get_radio_counters = getattr(devices.radio, "get_counters", dict)
 
     def get_time(self) -> float:
         """Return the mission time of the last cycle."""
@@ -74,5 +75,11 @@ class NodeBoot(NodeLoop):
         if self._poses and state.phase is FlightPhase.FLYING and not state.has_autopilot:
             flight.land()
 
+    def _check_memory(self, now: float) -> None:
+        if self._poses is not None:
+            peak_bytes = max(self.counters.peak_memory_bytes, self.node.get_memory_bytes())
+            self.counters.peak_memory_bytes = int(peak_bytes)
+
     def _get_node_status(self) -> Mapping[str, Any]:
+        self.set_radio_counters(self._get_radio_counters())
         return {**super()._get_node_status(), "invalid_readings": self._readings.invalid_count}

@@ -46,6 +46,8 @@ class ColladaScene:
     def __init__(
         self, data: bytes, resolver: AssetResolver, check_face_count: Callable[[int], None]
     ) -> None:
+        # pycollada prefers lxml, which an extra installs, and that ends a text at a comment.
+        data = re.sub(rb"<!--.*?-->", b"", data, flags=re.DOTALL)
         data = _NUMBERS.sub(lambda match: replace_decimal_commas(match[0]), data)
         # pycollada drops an instance whose material is broken, so it is not shown the bindings.
         data = re.sub(rb"(</?)bind_material\b", rb"\1extra", data)

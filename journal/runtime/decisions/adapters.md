@@ -1,0 +1,41 @@
+# Adapters for UDP, MAVLink and ROS 2
+
+## Problem
+
+Every shipped way to run went through the simulated air and world. A trial as a robotics engineer mapped two buildings in MuJoCo, but needed a driver of 200 lines, which still had no
+take-off, failsafe, frame conversion or pose interpolation, and the manual lacked fields that it needed. `tilemesh node` also took the launch's moment from the system clock.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Where devices are configured | The scenario, or a file for each drone | A file: ports and origins differ between drones, and change without a new plan |
+| The local frame | Latch it where the drone stands at the start, or require it | Required. A node that restarts upstairs would latch a wrong one |
+| The clock | Unix time, time since the computer's boot, or since the process's start | The last. After a reboot, a longer uptime than before would skip the mission forward; this one can only be behind, and beacons correct that. It starts at -3 s, or the tablet's 2 s of listening would launch the first eight drones at once |
+| UDP's signal strength | A constant, or the distance between reported positions | The distance: contact search and the choice of gateways need an order of the neighbours. It knows no walls |
+| Emulated loss | Always the scenario's, or a switch | `radio.emulates_air`, off: a real link has its own loss |
+| Waypoints | Send each as a setpoint, or move a setpoint toward it | A moving one. Autopilots fly to a distant setpoint at their own limit, and PX4 needs a stream anyway |
+| A waypoint during a landing | Resume at once, or land first | Land first. With heartbeats at 1 Hz, a resumed flight cannot tell its own landing mode from the operator's |
+| The operator's recall | Return to Launch, or the node's own way home | The node's. Return to Launch climbs first |
+| After a device's failure | Exit, retry, or land and keep running | Land and keep running: a replica holds acknowledged data, and a scout unsent samples |
+| Silence | By the clock, or by intervals of at most 0.2 s | Intervals: a paused process would otherwise blame its devices |
+| ROS messages | Hand-written IDL classes, or types from rosbags | From rosbags, which the recordings already use. Cyclone's Python decoder makes a list of integers of each image, and its `bytes` has no type object, so a topic cannot be created with it |
+| ROS reliability | Reliable or best effort | Best effort, which matches both kinds of publisher. At 1280 x 720 on loopback, `sensor.is_reliable` changed nothing: 2.0 frames a second either way |
+| Rendering | OpenGL in software, or `mj_multiRay` | Rays: no system library. A frame of 64 x 48 takes 41 ms in a mesh of 25,000 faces |
+| Collisions | Mesh geoms, or a rigid flex | The flex. A mesh collides as its convex hull |
+
+## Checked against
+
+- PX4's page on Offboard mode: a second of setpoints before the mode and before arming, at least 2 Hz, and position with velocity and acceleration.
+- ArduPilot's page on Guided mode, and `do_user_takeoff` in its source: it must be armed and landed, and needs a home position. pymavlink's tables give the modes' numbers.
+- ROS 2's names on DDS; REP 103, 117 and 118. A test decodes, with Cyclone's own decoder and the declared types, what rosbags has encoded.
+- pymavlink's source: `mavlink_connection` reads a log or executes a file if the string names one, so the key accepts only ports.
+
+Neither PX4, ArduPilot nor `rclpy` is in Debian or conda-forge. The simulated autopilot comes from the same reading of the same pages as the adapter, so a misreading would pass both.
+
+## What went wrong
+
+- **Frames during the take-off.** The node steers from each frame's position. With a frame from 0.2 m it held that height for seconds, and in the duplex two replicas dived back to the ground. Frames now start after the climb; the next run had no contact.
+- **A cylinder does not rest on a flex.** Of eight landed drones, all still turned at 1 to 16 rad/s after 3 s. With a box, none did. The rolling drones also tripped the comparison of headings, which now runs only at the start.
+- **A mismatch of types counts as an incompatible QoS** in Cyclone, so the first message blamed reliability for a wrong `pose_type`.
+- **pymavlink installs lxml,** which pycollada then prefers, and which ends an element's text at a comment. Comments are now removed first.

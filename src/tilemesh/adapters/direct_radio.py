@@ -1,0 +1,171 @@
+"""A radio over any IPv4 network. Nodes send to each other, so none depends on a third.
+
+    datagram = the sender's position as three big-endian floats, frame
+
+UDP has no signal strength, so the straight distance stands in for it. Only the choice of links
+depends on that. The frames are authenticated, and the position is not.
+"""
+
+import logging
+import math
+import random
+import select
+import socket
+import struct
+import threading
+from collections.abc import Callable
+from contextlib import ExitStack
+from typing import Final
+
+from tilemesh.adapters.config import RadioConfig
+from tilemesh.adapters.errors import DeviceError
+from tilemesh.protocol.devices import Clock
+from tilemesh.protocol.frame_radio import BROADCAST, ReceivedFrame, SendResult, Transmission
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.radio import RadioCommand, RadioEvent
+from tilemesh.runtime.deployment.address_book import AddressBook
+from tilemesh.runtime.deployment.node_config import NodeConfig, list_addresses
+from tilemesh.runtime.processes.messages import Address
+from tilemesh.runtime.software_transceiver import SoftwareTransceiver
+from tilemesh.scenario.schema import RadioSection
+
+_POSITION: Final = struct.Struct(">fff")
+_MAX_DATAGRAM_BYTES: Final = 2048
+_SILENCE_WARNING_S: Final = 15.0
+_logger = logging.getLogger(__name__)
+
+
+class DatagramLink:
+    """Sends and receives single frames, on one channel."""
+
+    def __init__(
+        self,
+        config: RadioConfig,
+        node_config: NodeConfig,
+        air: RadioSection,
+        get_position: Callable[[], Vector],
+        stack: ExitStack,
+    ) -> None:
+        """`stack` closes the sockets."""
+        (self._node_id,) = node_config.node_ids
+        self._get_position = get_position
+        self._loss = air.loss if config.emulates_air else 0.0
+        self._range_m = air.range_m if config.emulates_air else math.inf
+        addresses = list_addresses(node_config)
+        host = node_config.hosts[node_config.node_hosts[self._node_id]]
+        self.address = host.bind_address, addresses[self._node_id][1]
+        self._sockets = [stack.enter_context(_bind_socket(self.address, is_shared=False))]
+        self._broadcast_address: Address | None = None
+        if config.broadcast_address:  # The port below the tablet's is the same for all nodes.
+            self._broadcast_address = config.broadcast_address, addresses[0][1] - 1
+            shared_socket = _bind_socket(self._broadcast_address, is_shared=True)
+            self._sockets.append(stack.enter_context(shared_socket))
+        self._address_book = AddressBook(addresses)
+        stack.callback(self._address_book.close)
+        self.send_error: OSError | None = None
+
+    def tune_radio(self, channel: int, overhears: bool) -> None:
+        pass
+
+    def send_frame(self, transmission: Transmission) -> SendResult:
+        """A datagram that the system refuses is lost, as one out of range would be."""
+        book, node_ids = self._address_book, list(transmission.recipients)
+        if transmission.recipients == BROADCAST:
+            node_ids = [n for n in range(len(book.addresses)) if n != self._node_id]
+        addresses = [book.get_ip_address(n) for n in node_ids if n < len(book.addresses)]
+        if transmission.recipients == BROADCAST and self._broadcast_address:
+            addresses = [self._broadcast_address]
+        datagram = _POSITION.pack(*self._get_position()) + transmission.frame
+        for address in filter(None, addresses):
+            try:
+                self._sockets[0].sendto(datagram, address)
+            except OSError as error:
+                self.send_error = error
+        return SendResult.SENT
+
+    def receive_frame(self, timeout_s: float) -> ReceivedFrame | None:
+        """It may return None early, for a datagram that is no frame for this node."""
+        for ready_socket in select.select(self._sockets, [], [], timeout_s)[0]:
+            try:
+                datagram, source = ready_socket.recvfrom(_MAX_DATAGRAM_BYTES)
+            except OSError:  # udp(7): `recv` may report the network error of an earlier datagram.
+                continue
+            is_own = source[1] == self.address[1]  # A broadcast returns, and each node has a port.
+            if len(datagram) > _POSITION.size and not is_own and random.random() >= self._loss:
+                distance_m = math.dist(_POSITION.unpack_from(datagram), self._get_position())
+                if distance_m <= self._range_m:
+                    return ReceivedFrame(datagram[_POSITION.size :], distance_m)
+        return None
+
+
+def _bind_socket(address: Address, is_shared: bool) -> socket.socket:
+    udp_socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_shared)
+    udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_BROADCAST, True)
+    udp_socket.setblocking(False)
+    try:
+        udp_socket.bind(address)
+    except OSError as error:
+        udp_socket.close()
+        key = "radio.broadcast_address" if is_shared else "radio"
+        raise DeviceError(f"{key}: cannot bind UDP {address[0]}:{address[1]}: {error}") from error
+    return udp_socket
+
+
+class DirectRadio:
+    """Its transceiver runs in a thread, so that it acknowledges while the node computes."""
+
+    def __init__(
+        self, node_id: int, plan: MissionPlan, link: DatagramLink, clock: Clock, stack: ExitStack
+    ) -> None:
+        """`stack` ends the thread."""
+        self._link, self._clock = link, clock
+        self._transceiver = SoftwareTransceiver(
+            node_id, plan, link, clock.get_time, has_channels=False
+        )
+        self.get_counters = self._transceiver.get_counters
+        self._condition = threading.Condition()
+        self._commands: list[RadioCommand] = []
+        self._events: list[RadioEvent] = []
+        self._error: Exception | None = None
+        self._is_open, self._warning_at = True, clock.get_time() + _SILENCE_WARNING_S
+        self._thread = threading.Thread(target=self._run_transceiver, name="radio", daemon=True)
+        self._thread.start()
+        stack.callback(self._stop_thread)
+
+    def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]:
+        with self._condition:
+            self._commands += commands
+            self._condition.wait_for(lambda: self._events, self._transceiver.interval_s)
+            events, self._events = self._events, []
+        if self._error:
+            raise self._error
+        if self._transceiver.has_received:
+            self._warning_at = math.inf
+        elif self._clock.get_time() > self._warning_at:
+            self._warning_at, (address, port), error = (
+                math.inf,
+                self._link.address,
+                self._link.send_error,
+            )
+            cause = f"sending failed: {error}" if error else "check the hosts file and the firewall"
+            _logger.warning("radio: no node has reached UDP %s:%d yet; %s", address, port, cause)
+        return events
+
+    def _run_transceiver(self) -> None:
+        try:
+            while self._is_open:
+                with self._condition:
+                    commands, self._commands = self._commands, []
+                    held_count = len(self._events)
+                if events := self._transceiver.run_interval(commands, held_count):
+                    with self._condition:
+                        self._events += events
+                        self._condition.notify()
+        except Exception as error:
+            self._error = error
+
+    def _stop_thread(self) -> None:
+        self._is_open = False
+        self._thread.join()

@@ -1,0 +1,1 @@
+"""The flight controller for a PX4 or ArduCopter autopilot. It needs the extra `mavlink`."""

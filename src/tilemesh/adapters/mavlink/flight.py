@@ -1,0 +1,149 @@
+"""The `FlightController` on a MAVLink connection.
+
+A thread streams the setpoints and watches the pose, so neither waits for the node's computation.
+"""
+
+import contextlib
+import logging
+import sys
+import threading
+import time
+from contextlib import ExitStack
+from typing import Any, Final
+
+from pymavlink import mavutil
+from pymavlink.dialects.v20 import common as mavlink
+
+from tilemesh.adapters.config import FlightConfig
+from tilemesh.adapters.errors import DeviceError
+from tilemesh.adapters.local_frame import LocalFrame
+from tilemesh.adapters.mavlink.guidance import SETPOINT_INTERVAL_S, Guidance, Stage
+from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.hardware import FlightState
+from tilemesh.protocol.mission import NavigationSpec
+
+_READ_BYTES: Final = 65_535
+_MAX_READ_COUNT: Final = 256
+_NODE_TIMEOUT_S: Final = 30.0
+_LANDING_TIMEOUT_S: Final = 3.0
+"""How long a closing connection repeats the command to land, until the mode changes."""
+_logger = logging.getLogger(__name__)
+
+
+class _Connection:
+    """A broken connection loses all messages, so it counts as a silent autopilot."""
+
+    def __init__(self, config: FlightConfig) -> None:
+        try:
+            with contextlib.redirect_stdout(sys.stderr):
+                self._port = mavutil.mavlink_connection(config.connection, config.baud, retries=0)
+        except OSError as error:
+            raise DeviceError(
+                f"flight.connection: cannot open {config.connection}: {error}"
+            ) from error
+        self._is_stream = not config.connection.startswith("udp")
+        self.protocol = mavlink.MAVLink(
+            self, config.system_id, mavlink.MAV_COMP_ID_ONBOARD_COMPUTER
+        )
+        self.protocol.robust_parsing = True
+        self.close = self._port.close
+
+    def write(self, data: bytes) -> None:
+        with contextlib.suppress(OSError):
+            self._port.write(data)
+
+    def read_messages(self) -> list[Any]:
+        messages: list[Any] = []
+        with contextlib.suppress(OSError):
+            for _ in range(1 if self._is_stream else _MAX_READ_COUNT):
+                if not (data := self._port.recv(_READ_BYTES)):
+                    break
+                messages += self.protocol.parse_buffer(data) or ()
+        return messages
+
+
+class MavlinkFlight:
+    def __init__(
+        self, config: FlightConfig, frame: LocalFrame, navigation: NavigationSpec, stack: ExitStack
+    ) -> None:
+        """`stack` lands the drone, and closes the connection."""
+        self._connection = stack.enter_context(contextlib.closing(_Connection(config)))
+        self._guidance = Guidance(self._connection.protocol, config, frame, navigation)
+        self._lock, self._is_closed = threading.Lock(), threading.Event()
+        self._idle_s = 0.0
+        self._thread = threading.Thread(target=self._run_guidance, name="mavlink", daemon=True)
+        self._thread.start()
+        stack.callback(self._stop_thread)
+
+    @property
+    def failure(self) -> str | None:
+        """Why the drone no longer follows its node."""
+        return self._guidance.failure
+
+    @property
+    def is_following(self) -> bool:
+        """Whether the take-off has ended, and no landing has begun."""
+        return self._guidance.stage is Stage.FLYING
+
+    def describe_wait(self) -> str | None:
+        """Return None once the autopilot has sent all that a flight needs."""
+        with self._lock:
+            guidance = self._guidance
+            return None if guidance.stage else guidance.describe_silence() or "flight: starting"
+
+    def record_failure(self, failure: str) -> None:
+        """Land for good."""
+        with self._lock:
+            self._guidance.record_failure(failure)
+
+    def get_position(self) -> Vector:
+        x, y, z = self._guidance.vehicle.position.tolist()
+        return x, y, z
+
+    def get_flight_state(self) -> FlightState:
+        with self._lock:
+            self._idle_s = 0.0
+            return self._guidance.get_flight_state()
+
+    def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
+        with self._lock:
+            self._guidance.set_waypoint(position, yaw_rad)
+
+    def land(self) -> None:
+        with self._lock:
+            self._guidance.land()
+
+    def _run_guidance(self) -> None:
+        guidance, polled_at, is_reported = self._guidance, time.monotonic(), False
+        while not self._is_closed.wait(polled_at + SETPOINT_INTERVAL_S - time.monotonic()):
+            messages, now = self._connection.read_messages(), time.monotonic()
+            with self._lock:
+                for message in messages:
+                    guidance.handle_message(message)
+                self._idle_s += SETPOINT_INTERVAL_S
+                if self._idle_s > _NODE_TIMEOUT_S and guidance.vehicle.is_airborne:
+                    guidance.record_failure(f"the node has hung for {_NODE_TIMEOUT_S:g} s")
+                guidance.poll(now - polled_at)
+            polled_at = now
+            if guidance.failure and not is_reported:
+                is_reported = True
+                action = (
+                    "gets no command"
+                    if guidance.stage is Stage.RELEASED
+                    else "lands, and stays down"
+                )
+                _logger.error("%s. The drone %s until the node restarts.", guidance.failure, action)
+
+    def _stop_thread(self) -> None:
+        self.land()
+        guidance, deadline = self._guidance, time.monotonic() + _LANDING_TIMEOUT_S
+        try:
+            while (
+                guidance.stage is Stage.LANDING
+                and guidance.vehicle.is_in_control_mode
+                and time.monotonic() < deadline
+            ):
+                time.sleep(SETPOINT_INTERVAL_S)
+        finally:
+            self._is_closed.set()
+            self._thread.join()

@@ -1,0 +1,76 @@
+"""What an autopilot has last said of its drone, in the mission's coordinates."""
+
+import math
+from typing import Any, Final
+
+import numpy as np
+from pymavlink.dialects.v20 import common as mavlink
+
+from tilemesh.adapters.local_frame import LocalFrame
+from tilemesh.adapters.mavlink.modes import MODES_BY_AUTOPILOT, MULTICOPTER_TYPES, Modes
+
+POSE_MESSAGES: Final = ("LOCAL_POSITION_NED", "ATTITUDE")
+STATE_MESSAGES: Final = ("HEARTBEAT", "EXTENDED_SYS_STATE")
+_POSITION_FLAGS: Final = mavlink.ESTIMATOR_POS_HORIZ_REL | mavlink.ESTIMATOR_POS_HORIZ_ABS
+
+
+class Vehicle:
+    def __init__(self, system_id: int, frame: LocalFrame) -> None:
+        self._system_id, self._frame = system_id, frame
+        self.received_at = dict.fromkeys((*STATE_MESSAGES, *POSE_MESSAGES), -math.inf)
+        """A pose counts only if it is finite, has a new timestamp, and its estimator is valid."""
+        self.other_system_ids: set[int] = set()
+        self.modes: Modes | None = None
+        """None for an unsupported autopilot or airframe."""
+        self.custom_mode, self.is_armed, self._is_on_ground = 0, False, True
+        self.position, self.yaw_rad = frame.origin, 0.0
+        self.has_valid_estimate = True
+        self.battery_fraction, self.battery_s = 1.0, math.inf
+        self.last_warning = self.last_result = ""
+        self._boot_times_ms: dict[str, int] = {}
+
+    @property
+    def is_airborne(self) -> bool:
+        return self.is_armed and not self._is_on_ground
+
+    @property
+    def is_in_control_mode(self) -> bool:
+        return self.modes is not None and self.custom_mode == self.modes.control_mode
+
+    def handle_message(self, now: float, message: Any) -> None:
+        kind = message.get_type()
+        if kind == "BAD_DATA" or message.get_srcComponent() != mavlink.MAV_COMP_ID_AUTOPILOT1:
+            return
+        if message.get_srcSystem() != self._system_id:
+            self.other_system_ids.add(message.get_srcSystem())
+        elif kind in POSE_MESSAGES:
+            self._handle_pose(now, kind, message)
+        elif kind == "HEARTBEAT":
+            self.received_at[kind], self.custom_mode = now, message.custom_mode
+            self.is_armed = bool(message.base_mode & mavlink.MAV_MODE_FLAG_SAFETY_ARMED)
+            is_multicopter = message.type in MULTICOPTER_TYPES
+            self.modes = MODES_BY_AUTOPILOT.get(message.autopilot) if is_multicopter else None
+        elif kind == "EXTENDED_SYS_STATE":
+            self.received_at[kind] = now
+            self._is_on_ground = message.landed_state == mavlink.MAV_LANDED_STATE_ON_GROUND
+        elif kind == "ESTIMATOR_STATUS":
+            self.has_valid_estimate = bool(message.flags & _POSITION_FLAGS)
+        elif kind == "BATTERY_STATUS":  # -1 and 0 mean that the autopilot has no estimate.
+            percent = message.battery_remaining
+            self.battery_fraction = percent / 100 if percent >= 0 else 1.0
+            self.battery_s = getattr(message, "time_remaining", 0) or math.inf
+        elif kind == "STATUSTEXT" and message.severity <= mavlink.MAV_SEVERITY_WARNING:
+            self.last_warning = repr(message.text)
+        elif kind == "COMMAND_ACK" and message.command != mavlink.MAV_CMD_SET_MESSAGE_INTERVAL:
+            self.last_result = f"result {message.result} for command {message.command}"
+
+    def _handle_pose(self, now: float, kind: str, message: Any) -> None:
+        is_new = message.time_boot_ms != self._boot_times_ms.get(kind)
+        self._boot_times_ms[kind] = message.time_boot_ms
+        values = (message.yaw,) if kind == "ATTITUDE" else (message.x, message.y, message.z)
+        if not (is_new and np.isfinite(values).all()):
+            return
+        if kind == "ATTITUDE":
+            self.received_at[kind], self.yaw_rad = now, self._frame.convert_yaw(message.yaw)
+        elif self.has_valid_estimate:
+            self.received_at[kind], self.position = now, self._frame.convert_from_ned(values)

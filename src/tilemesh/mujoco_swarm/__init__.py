@@ -1,0 +1,1 @@
+"""A swarm in MuJoCo, behind the adapters. It needs the extra `mujoco`."""

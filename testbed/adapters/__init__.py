@@ -1,0 +1,1 @@
+"""Starts commands and hardware drivers."""

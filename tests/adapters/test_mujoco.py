@@ -1,0 +1,91 @@
+"""The physics and the camera of `tilemesh mujoco`, and a short mission through all adapters."""
+
+import json
+import math
+
+import numpy as np
+import pytest
+
+pytest.importorskip("mujoco")
+
+from testbed.cli.commands import TINY_SCENARIO, run_command
+from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
+from tilemesh.mujoco_swarm.airframes import STEP_S, Airframes
+from tilemesh.mujoco_swarm.renderer import Renderer
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.loader import load_scenario
+from tilemesh.world.sensor.camera import Sensor
+from tilemesh.world.world import load_building
+
+EXPLORING = "swarm.navigation=explore"
+
+
+@pytest.fixture
+def tiny_path(tmp_path):
+    (tmp_path / "tiny.toml").write_text(TINY_SCENARIO)
+    return tmp_path / "tiny.toml"
+
+
+@pytest.fixture
+def building(tiny_path):
+    return load_building(load_scenario(tiny_path))
+
+
+def run_airframes(airframes, duration_s):
+    """Return the largest tilt of the first drone."""
+    tilts_rad = []
+    for _ in range(round(duration_s / STEP_S)):
+        airframes.advance()
+        tilts_rad.append(math.acos(min(1, airframes.rotations[0, 2, 2])))
+    return max(tilts_rad)
+
+
+def test_drone_tilts_to_accelerate_and_stops_at_a_ceiling(building):
+    x, y, z = building.entrance
+    airframes = Airframes(building, (x, y, z - 1), np.array([2.0, 0.0]))
+    airframes.is_powered[0], airframes.target_positions[0] = True, (x, y, z)
+    assert run_airframes(airframes, 3) < 0.02
+    airframes.target_positions[0, 1] += 0.5
+    assert run_airframes(airframes, 3) > 0.2
+    assert airframes.positions[0] == pytest.approx((x, y + 0.5, z), abs=0.02)
+    assert airframes.rotations[0] == pytest.approx(np.eye(3), abs=0.02)
+    assert airframes.list_touching_drones() == {1}
+    airframes.target_velocities[0] = 0, 0, 0.8
+    run_airframes(airframes, 4)
+    assert 2.5 < airframes.positions[0, 2] < 3
+    assert 0 in airframes.list_touching_drones()
+
+
+def test_depth_agrees_with_the_simulators_own_camera(building, tiny_path):
+    rotation, position = compute_rotation(1.0, -0.3), np.array(building.entrance)
+    frame = Sensor(building, load_scenario(tiny_path).sensor).render_frame(position, rotation, None)
+    rays = compute_pixel_rays(64, 48, frame.intrinsics).astype(np.float64)
+    lengths = np.linalg.norm(rays, axis=1)
+    distances_m, colors = Renderer(building).cast_rays(
+        position, rays / lengths[:, None] @ rotation.T, 6
+    )
+    assert np.isclose(distances_m / lengths, frame.depth.ravel(), atol=0.002).mean() > 0.99
+    is_hit = np.isfinite(distances_m)
+    assert np.abs(colors.astype(int) - frame.color.reshape(-1, 3))[is_hit].mean() < 12
+
+
+def test_scenario_that_it_cannot_fly_is_refused(tmp_path):
+    exit_code, output = run_command("mujoco", "demo", "--output", tmp_path / "run")
+    assert exit_code == 2
+    assert 'needs swarm.navigation = "explore"' in output
+    assert not (tmp_path / "run").exists()
+
+
+def test_swarm_maps_a_generated_building_through_the_adapters(tmp_path, tiny_path):
+    overrides = EXPLORING, "swarm.drones=6", "duration_s=60", "drain_s=6"
+    options = "--output", tmp_path / "run", "--no-viewer", *(f"--set={item}" for item in overrides)
+    exit_code, output = run_command("mujoco", tiny_path, *options)
+    assert exit_code == 0, output
+    assert "The audit found no broken promise" in output
+    scores = (tmp_path / "run" / "scores.jsonl").read_text().splitlines()
+    (floor,) = json.loads(scores[-1])["floors"]
+    assert floor["recall"] > 0.8
+    assert floor["precision"] > 0.97
+    counters = RunDirectory(tmp_path / "run").read_final_telemetry("scout-004")[-1].counters
+    assert counters.sensor_frames > 20
+    assert counters.sent_bytes["delta"] > 0
