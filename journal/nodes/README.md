@@ -19,6 +19,7 @@ Write schedules, the feed and air time.
 | [node-review](decisions/node-review.md) | Check the nodes' memory accounting against `tracemalloc`, and test outcomes, not timings |
 | [pushed-feed](decisions/pushed-feed.md) | The pushed feed |
 | [congestion-price](decisions/congestion-price.md) | Pace views, reads and writes by one price; the lag's parts, and the feed's roofline |
+| [coverage-broadcasts](decisions/coverage-broadcasts.md) | Leaders broadcast what is mapped, so that scouts read less; why a lower price is slower |
 | [transit-evidence](decisions/transit-evidence.md) | Shed evidence from transit before it forces writes |
 
 ## Bugs

@@ -1,4 +1,4 @@
-"""When a scout writes, and what it learns of a shard's coverage."""
+"""When a scout writes."""
 
 import math
 
@@ -7,45 +7,17 @@ import pytest
 
 from tilemesh.network.mesh import Relay
 from tilemesh.nodes.coverage_messages import (
+    COMPLETE_LEVEL,
     PAGE_TILE_COUNT,
     Coverage,
-    CoverageLevel,
-    decode_levels,
     encode_levels,
-    measure_level,
 )
 from tilemesh.nodes.feed_messages import Announcement, Credit
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES
 from tilemesh.nodes.scout.write_schedule import WriteClass
-from tilemesh.protocol.messages import Quality, ReadReply
 
 TOWER = ("building.floors=6", "swarm.drones=10", "swarm.replicas=6")
-
-
-@pytest.mark.parametrize("tile_count", [1, 5, PAGE_TILE_COUNT])
-def test_levels_survive_their_coding(tile_count):
-    levels = np.random.default_rng(tile_count).integers(0, 4, tile_count, np.uint8)
-    assert decode_levels(encode_levels(levels))[:tile_count].tolist() == levels.tolist()
-
-
-def test_coverage_travels_with_bases_and_matches_the_map(start_swarm):
-    swarm = start_swarm("sensor.width=32", "sensor.height=24")
-    swarm.drain()
-    reply_times_s = {(e.t, e.destination) for e in swarm.list_deliveries(ReadReply)}
-    envelopes = swarm.list_deliveries(Coverage)
-    assert sum((e.t, e.destination) in reply_times_s for e in envelopes) > 0.8 * len(envelopes) > 0
-    last = envelopes[-1]
-    service, tiles = (
-        swarm.get_node(last.source)._service,
-        swarm.placement.get_tiles(last.message.shard),
-    )
-    expected = [
-        measure_level(swarm.model.build_view(service.load_state(tile), Quality.EVIDENCE))
-        for tile in tiles
-    ]
-    assert decode_levels(last.message.levels)[: len(tiles)].tolist() == expected
-    assert max(expected) > CoverageLevel.PARTIAL
 
 
 def find_write_time(scout, shard, pending):
@@ -76,7 +48,7 @@ def test_evidence_waits_longer_if_it_is_small_distant_or_probably_mapped(start_s
         < find_write_time(scout, far, from_transit)
     )
 
-    levels = encode_levels(np.full(PAGE_TILE_COUNT, CoverageLevel.COMPLETE, np.uint8))
+    levels = encode_levels(np.full(PAGE_TILE_COUNT, COMPLETE_LEVEL, np.uint8))
     scout._forecast.handle_coverage(0, Coverage(near, 0, levels))
     assert 10 * near_s < find_write_time(scout, near, large) <= 240
     large.is_contradicted = True

@@ -1,42 +1,58 @@
 """How completely a shard's tiles are mapped, which tells a scout what a read is likely to gain."""
 
 import bisect
-from enum import IntEnum
 from typing import Annotated, Final
 
 import msgspec
 import numpy as np
 
+from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes
 from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.messages import Message, Unsigned
 
-PAGE_TILE_COUNT: Final = 96
-_SHIFTS: Final = np.arange(0, 8, 2, dtype=np.uint8)
-_MIN_KNOWN_SHARES: Final = (1e-9, 0.91, 0.975)
-
-
-class CoverageLevel(IntEnum):
-    BLANK = 0
-    PARTIAL = 1
-    NEARLY_COMPLETE = 2
-    COMPLETE = 3
+PAGE_TILE_COUNT: Final = 64
+UNKNOWN_CELL_COUNTS: Final = (
+    CELL_COUNT,
+    340,
+    290,
+    240,
+    195,
+    155,
+    120,
+    90,
+    66,
+    48,
+    34,
+    23,
+    15,
+    9,
+    4,
+    0,
+)
+"""By coverage level, the most unknown cells that a tile has."""
+NEARLY_COMPLETE_LEVEL: Final = 10
+COMPLETE_LEVEL: Final = len(UNKNOWN_CELL_COUNTS) - 1
+_SHIFTS: Final = np.array([0, 4], np.uint8)
 
 
 class Coverage(Message, frozen=True, tag=27):
-    """Advisory: it travels with bases, and decides only when the scout reads other tiles."""
+    """Advisory: it decides only when a scout reads the tiles."""
 
     shard: Unsigned
     page: Unsigned
     """Which `PAGE_TILE_COUNT` of the shard's tiles, in ascending order."""
     levels: Annotated[bytes, msgspec.Meta(max_length=PAGE_TILE_COUNT // len(_SHIFTS))]
-    """Two bits per tile."""
+    """Four bits per tile."""
 
 
-def measure_level(view: TileView) -> CoverageLevel:
-    known_share = np.count_nonzero(view.codes.cells != CELL_UNKNOWN) / len(view.codes.cells)
-    return CoverageLevel(bisect.bisect(_MIN_KNOWN_SHARES, float(known_share)))
+def find_level(unknown_count: int) -> int:
+    return bisect.bisect(UNKNOWN_CELL_COUNTS, -unknown_count, key=lambda count: -count) - 1
+
+
+def measure_level(view: TileView) -> int:
+    return find_level(int(np.count_nonzero(view.codes.cells == CELL_UNKNOWN)))
 
 
 def encode_levels(levels: Bytes) -> bytes:
@@ -45,4 +61,4 @@ def encode_levels(levels: Bytes) -> bytes:
 
 
 def decode_levels(data: bytes) -> Bytes:
-    return (np.frombuffer(data, np.uint8)[:, None] >> _SHIFTS & 3).astype(np.uint8).ravel()
+    return (np.frombuffer(data, np.uint8)[:, None] >> _SHIFTS & 15).astype(np.uint8).ravel()

@@ -12,7 +12,7 @@ from typing import Any, Final
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.congestion_price import compute_local_credit
-from tilemesh.nodes.coverage_messages import CoverageLevel, measure_level
+from tilemesh.nodes.coverage_messages import NEARLY_COMPLETE_LEVEL, measure_level
 from tilemesh.nodes.feed_messages import (
     Credit,
     FeedPriority,
@@ -311,7 +311,7 @@ class Feed:
             view = model.build_view(state, Quality.FULL)
         if view.appearance and model.appearance.has_new_markings(view, reference):
             gain_m2 += _MARKING_GAIN_M2
-        is_complete = measure_level(view) >= CoverageLevel.NEARLY_COMPLETE
+        is_complete = measure_level(view) >= NEARLY_COMPLETE_LEVEL
         return gain_m2, model.appearance.measure_gain(view, reference), is_complete
 
     def _create_status(self, now: float, session: _Session) -> FeedStatus | None:

@@ -12,12 +12,14 @@ from typing import Final
 import numpy as np
 from numpy.typing import NDArray
 
+from tilemesh.model.field.layout import CELL_COUNT, PATCH_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Shorts
 from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, unpack_samples
 from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
+from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status
 from tilemesh.protocol.pose_error import PoseError, PoseState
@@ -73,6 +75,8 @@ class Delta(FrozenDelta):
     sample_count: int
     origin: PendingTile
     has_cached_base: bool
+    unknown_count: int
+    """The cells that neither the base nor the samples have."""
 
 
 class Evidence:
@@ -229,8 +233,17 @@ class Evidence:
             tile, base_version, base, fitted.sample_count, fitted.payload
         )
         packed = pack_samples(samples, context.platform.charge_operations)
+        is_unknown = (base.codes.cells == CELL_UNKNOWN) & (samples.free_cells == 0)
+        is_unknown[samples.patches["key"] // PATCH_COUNT % CELL_COUNT] = False
         delta = Delta(
-            submit, base.digest, packed.nbytes, packed, packed.sample_count, origin, is_cached
+            submit,
+            base.digest,
+            packed.nbytes,
+            packed,
+            packed.sample_count,
+            origin,
+            is_cached,
+            int(is_unknown.sum()),
         )
         self._count_delta(delta, 1)
         return delta

@@ -8,15 +8,18 @@ import numpy as np
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.coverage_messages import (
     PAGE_TILE_COUNT,
+    UNKNOWN_CELL_COUNTS,
     Coverage,
     decode_levels,
+    find_level,
     measure_level,
 )
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.evidence import PendingTile
 
-_NEW_SHARES: Final = (1.0, 0.5, 0.15, 0.04)
-"""By `CoverageLevel`; see journal/nodes/decisions/send-less.md."""
+_RESIDUAL_CELL_COUNT: Final = 10
+"""A tile without unknown cells gains as much as one with this many; see
+journal/nodes/decisions/coverage-broadcasts.md."""
 _CONTRADICTION_FACTOR: Final = 4.0
 """A wrong map is worse than an incomplete one."""
 _SHARD_BYTES: Final = 100
@@ -26,7 +29,8 @@ class GainForecast:
     def __init__(self, context: NodeContext) -> None:
         self._placement = context.placement
         self._map_levels = bytearray(context.plan.grid.tile_count)
-        self._read_levels = bytearray(context.plan.grid.tile_count)
+        self._own_levels = bytearray(context.plan.grid.tile_count)
+        """Of the scout's last view with its own deltas, to which its novelty is relative."""
         self._received_s: dict[int, float] = {}
 
     @property
@@ -44,12 +48,16 @@ class GainForecast:
             self._received_s[coverage.shard] = now
 
     def record_read(self, now: float, tile: int, view: TileView) -> None:
-        self._read_levels[tile] = self._map_levels[tile] = measure_level(view)
+        self._own_levels[tile] = self._map_levels[tile] = measure_level(view)
         self._received_s[self._placement.tile_shards[tile]] = now
+
+    def record_delta(self, tile: int, unknown_count: int) -> None:
+        self._own_levels[tile] = find_level(unknown_count)
 
     def predict_gain(self, tile: int, pending: PendingTile) -> float:
         """Novelty is relative to the scout's view, so only later growth of the map lowers it."""
         if pending.is_contradicted:
             return pending.novelty_m2 * _CONTRADICTION_FACTOR
-        level = self._map_levels[tile]
-        return pending.novelty_m2 * (_NEW_SHARES[level] if level > self._read_levels[tile] else 1)
+        map_count = _RESIDUAL_CELL_COUNT + UNKNOWN_CELL_COUNTS[self._map_levels[tile]]
+        own_count = _RESIDUAL_CELL_COUNT + UNKNOWN_CELL_COUNTS[self._own_levels[tile]]
+        return pending.novelty_m2 * min(1.0, map_count / own_count)

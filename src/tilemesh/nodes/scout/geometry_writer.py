@@ -87,6 +87,7 @@ class GeometryWriter(TileWriter[Delta]):
             return None
         if delta := self._evidence.fit_delta(tile, version, base):
             self._evidence.record_submit(delta)
+            self._forecast.record_delta(tile, delta.unknown_count)
         return delta
 
     def _record_commit(self, delta: Delta, version: int) -> None:

@@ -41,6 +41,8 @@ _DROPOUT_S: Final = 20.0
 _FRAME_TIMEOUT_S: Final = 5.0
 _OPEN_BUFFER_COUNT: Final = 32
 """About the tiles around the scout, which are packed only as the last resort before shedding."""
+_APPEARANCE_BYTES: Final = 280_000
+"""Up to this size, textures outlast the geometry that was seen in transit."""
 _OPEN_PAGE_COUNT: Final = 16
 """The same for the pages of floor to verify."""
 
@@ -110,8 +112,9 @@ class Scout(MeshNode):
             if (
                 evidence.pack_buffer(_OPEN_BUFFER_COUNT)
                 or evidence.drop_redundant_tile(now)
-                or appearance.release_bulk()
+                or (appearance.nbytes > _APPEARANCE_BYTES and appearance.release_bulk())
                 or (self._is_attached and evidence.shed_transit_tile())
+                or appearance.release_bulk()
                 or self._verification.store.release_page(_OPEN_PAGE_COUNT)
                 or self._sightings.release_memory()
             ):

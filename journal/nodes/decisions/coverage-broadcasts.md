@@ -1,0 +1,54 @@
+# Leaders broadcast their coverage, and a lower price is slower
+
+All figures are of `field`, simulated, one run each, on tuning seeds.
+
+## The problem
+
+`field` was usable 23 to 57 s after it was explored, although no radio was half busy. The obvious guess was that scouts and leaders hold their work
+for too long. We traced every read of seed 3202 with the gain that the scout had predicted and the gain that it found:
+
+| Reads by 200 s | Count | Predicted, m² | Found, m² | Under 1 m² |
+|---|---|---|---|---|
+| Of a tile that the scout took for blank | 9,876 | 14.1 | 10.2 | 33% |
+| Of those, really blank | 45% | | | |
+| First reads of a tile known to be complete | 670 | 1.0 | 1.0 | 67% |
+
+The forecast was right where it had news, but it seldom had any. Coverage came only with a base, and the leader measured at most six changed tiles for each
+reply. From 180 to 200 s, 2,857 reads expected 33,400 m² and found 2,000.
+
+## Decision
+
+A leader broadcasts 4 bits for each tile, a logarithmic count of its unknown cells, on the scouts' one channel: 2 s after a change, and every 5 s while the shard
+is read. That is one unacknowledged frame of 60 bytes. A scout that reads from afar still gets the page with its bases.
+
+A scout predicts that the share (map's unknown cells + 10) / (its own + 10) of its novelty is new. The constant fits the two complete levels of the trace.
+Its own count includes its own deltas, which had lowered its forecasts before. A tile that only an earlier sortie has seen counts as blank, since it may have changed.
+
+## Results
+
+Counts are until 20 s after the building was explored. The lag is from a floor's pass in the frames to its pass on the tablet.
+
+| Code | Seed | Usable; explored, s | Median floor's lag; top three, s | Hops | Reads |
+|---|---|---|---|---|---|
+| Before | 3202 | 185; 157 | 20; 20, 19, 24 | 90,000 | 13,600 |
+| Before | 3203, 3206 | 180; 142 and 195; 150 | | | |
+| **Broadcasts** | 3203 | 175; 146 | 23; 25, 30, 25 | 77,000 | 11,000 |
+| | 3206 | 175; 145 | 20; 18, 29, 26 | 76,000 | 10,300 |
+
+On seed 3202, the reads from 160 to 180 s fell from 2,691 to 1,511.
+
+## A lower price is slower
+
+With the broadcasts, on seeds 3203 and 3206, flown to 200 s:
+
+| Scouts' price; least wait, s; least remainder, m² | Views' price | Lag of floors 0 to 3, s | Of the top three, s | Hops |
+|---|---|---|---|---|
+| **55; 1.5; 3** | **1** | 23; 18 | **27; 24** | 77,000; 76,000 |
+| 20; 4; 3 | 0.6 | 14; 14 | over 57; 34 | 85,000; 94,000 |
+| 20; 2.5; 1 | 0.6 | 15; 12 | 50; 42 | 79,000; 93,000 |
+| 20; 2.5; 1 | 0.25 | 20; 15 | over 59; over 47 | 88,000; 95,000 |
+| 8; 3; 0.5 | 0.6 | 15; 24 | over 62; 42 | 92,000; 106,000 |
+
+The guess was wrong. Shorter waits gain 6 to 9 s on the floors that are mapped first, while the air is free, and lose 10 to 35 s on the floors that decide. Those are
+mapped together, by 70 scouts, while their shards still elect leaders and move members. A radio's mean use hides this: a relay that is away on a session channel, or
+whose channel is taken, is not busy but cannot be reached. What the leaders saved at a lower price, the views then waited in the mesh: 4.2 + 1.8 s became 3.0 + 2.6 s.
