@@ -62,7 +62,7 @@ class BatchingMesh(Mesh):
     ) -> bool:
         """Batch a scout's messages that have a `key`. If the mesh refuses a batch, it is lost."""
         self._charge_operations(_OPERATIONS_PER_BYTE * len(payload))
-        scout_ids = self._plan.scout_ids
+        scout_ids = self._context.scout_ids
         if key is None or not (self._node_id in scout_ids or destination in scout_ids):
             data = self._codec.encode_batch([payload])
             return super().send(

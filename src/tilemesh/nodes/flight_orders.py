@@ -16,7 +16,7 @@ ORDER_KEY: Final = Namespace.FLIGHT_ORDER.create_key()
 
 def read_order(mesh: Mesh, plan: MissionPlan) -> IssuedOrder:
     """Return the latest order for this node's sortie that has arrived."""
-    return decode_order(mesh.get_shared_value()).select_sortie(plan.sortie.start_s)
+    return decode_order(mesh.get_shared_value()).select_sortie(plan.sortie.launch_s)
 
 
 def read_stored_order(registers: Registers) -> IssuedOrder:
@@ -27,5 +27,5 @@ def read_stored_order(registers: Registers) -> IssuedOrder:
 
 def publish_stored_order(mesh: Mesh, plan: MissionPlan, registers: Registers) -> None:
     mesh.raise_shared_value(
-        read_stored_order(registers).select_sortie(plan.sortie.start_s).encode()
+        read_stored_order(registers).select_sortie(plan.sortie.launch_s).encode()
     )

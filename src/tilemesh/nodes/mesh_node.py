@@ -25,6 +25,7 @@ from tilemesh.nodes.priority_region import PriorityRegion, TaskStatus
 from tilemesh.nodes.revalidation_messages import REVALIDATION_MESSAGE_TYPES
 from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
+from tilemesh.protocol.joined_plan import select_team_plan
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import PoseState
@@ -68,8 +69,10 @@ class NodeContext:
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         self.node_id = node_id
         self.plan = plan
+        self.team_plan = select_team_plan(plan, node_id)
+        """What the drone flies by. It is `plan`, unless the drone has joined that sortie."""
         flown_s = max(now - plan.get_launch_time_s(node_id), 0)
-        self.platform = platform = CorrectedPlatform(platform, plan, flown_s)
+        self.platform = platform = CorrectedPlatform(platform, self.team_plan, flown_s)
         self.placement = plan_shards(plan)
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
         self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)

@@ -4,9 +4,10 @@ A node's role comes from the roster: `tablet_ids`, `replica_ids` and `scout_ids`
 """
 
 import bisect
+import functools
 import hashlib
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence
 from typing import Final, Literal
 
 import msgspec
@@ -20,7 +21,12 @@ PLANNED_LAUNCH_ID: Final = 0
 TABLET_ID: Final = 0
 FRAME_OVERHEAD_BYTES: Final = 16
 """Air time that every frame costs in addition to its length."""
+MAX_JOINED_COUNT: Final = 2048
+"""The scouts that may join one sortie in flight."""
 _MIN_SORTIE_EPOCH_COUNT: Final = 32
+_MAX_CLOSING_MARGIN_S: Final = 60.0
+"""Covers a failover and the repetition of lost requests."""
+_CLOSING_MARGIN_FRACTION: Final = 0.25
 
 Role = Literal["tablet", "replica", "scout"]
 OdometryKind = Literal["exact", "drifting", "unknown"]
@@ -76,6 +82,7 @@ class Sortie(msgspec.Struct, frozen=True):
     number: int = 0
     """From 1 on, the site may have a map before this sortie's first write."""
     start_s: float = 0.0
+    """When its replicas launch, and its logs begin."""
     drone_offset: int = 0
     """The drones of earlier sorties. Added to an id, it gives the number in a drone's name."""
     first_epoch: int = 0
@@ -88,6 +95,33 @@ class Sortie(msgspec.Struct, frozen=True):
     """
     match_positions: tuple[Vector, ...] = ()
     """Where a scout flies that finds no match on its way. With a map, there is at least one."""
+    joined_at: float | None = None
+    """When its scouts launched, if an earlier sortie was still on, whose logs they wrote to."""
+    has_logs: bool = True
+    """False for a sortie that has only joined earlier ones."""
+
+    @property
+    def launch_s(self) -> float:
+        """When its first drone is switched on."""
+        return self.start_s if self.joined_at is None else self.joined_at
+
+
+class JoinedSortie(msgspec.Struct, frozen=True):
+    """A later sortie whose scouts write to the logs of a plan. Its replicas wait on the ground."""
+
+    sortie: Sortie
+    entrance: Vector
+    replica_count: int
+    drone_count: int
+
+    @property
+    def scout_count(self) -> int:
+        return self.drone_count - self.replica_count
+
+
+def compute_closing_margin(radio_time_s: float) -> float:
+    """Return how long before its first radio stops a sortie closes its logs."""
+    return min(_MAX_CLOSING_MARGIN_S, _CLOSING_MARGIN_FRACTION * radio_time_s)
 
 
 def count_sortie_epochs(replica_count: int) -> int:
@@ -140,6 +174,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     tablet_positions: tuple[Vector, ...] = ()
     """By tablet number. Empty for a single tablet at `entrance`."""
     sortie: Sortie = Sortie()
+    joined: tuple[JoinedSortie, ...] = ()
+    """Those that had launched when the node got its plan. Their ids follow the tablets'."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""
@@ -155,6 +191,13 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         """Names the site and the launch. For the planned launch, it is `site_id`."""
         return self.derive_key(b"mission", 8).hex()
 
+    @property
+    def frame_key(self) -> bytes:
+        """Ids are per sortie, so a node with the plan of another one must accept no frame."""
+        key, sortie = self.derive_key(b"tilemesh"), self.sortie
+        name = f"{sortie.number} {sortie.start_s:.3f}".encode()
+        return hashlib.blake2s(name, key=key).digest() if sortie.number else key
+
     def derive_key(self, purpose: bytes, size: int = 32) -> bytes:
         """Return a value that only this launch of this site has."""
         salt = self.launch_id.to_bytes(8)
@@ -165,15 +208,33 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         """By tablet number. The ids of further tablets follow those of the drones."""
         if len(self.tablet_positions) < 2:
             return (TABLET_ID,)
-        return TABLET_ID, *self.node_ids[self.drone_ids.stop :]
+        return TABLET_ID, *range(self.own_drone_ids.stop, self._first_joined_id)
 
     @property
     def node_ids(self) -> range:
-        return range(len(self.drone_ids) + max(1, len(self.tablet_positions)))
+        return range(self._joined_ids.stop)
 
     @property
-    def drone_ids(self) -> range:
+    def id_limit(self) -> int:
+        """No node of this mesh has this id or a higher one, whichever sorties join it."""
+        return self._first_joined_id + MAX_JOINED_COUNT * (self.navigation.mode == "explore")
+
+    @property
+    def own_drone_ids(self) -> range:
         return range(1, self.drone_count + 1)
+
+    @property
+    def _first_joined_id(self) -> int:
+        return len(self.own_drone_ids) + max(1, len(self.tablet_positions))
+
+    @property
+    def _joined_ids(self) -> range:
+        first_id = self._first_joined_id
+        return range(first_id, first_id + sum(item.scout_count for item in self.joined))
+
+    @property
+    def drone_ids(self) -> Sequence[int]:
+        return (*self.own_drone_ids, *self._joined_ids) if self.joined else self.own_drone_ids
 
     @property
     def replica_ids(self) -> Sequence[int]:
@@ -181,7 +242,26 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def scout_ids(self) -> Sequence[int]:
-        return range(self.replica_count + 1, self.drone_count + 1)
+        return self.drone_ids[self.replica_count :]
+
+    @property
+    def possible_scout_ids(self) -> Container[int]:
+        """They include the scouts that join after the node has got its plan."""
+        return _create_id_set(range(self.replica_count + 1, self.id_limit), (*self.tablet_ids,))
+
+    def locate_node(self, node_id: int) -> tuple[JoinedSortie | None, int]:
+        """Return the joined sortie that a node is of, if any, and its id in its own sortie."""
+        index = node_id - self._first_joined_id
+        for item in self.joined:
+            if 0 <= index < item.scout_count:
+                return item, item.replica_count + 1 + index
+            index -= item.scout_count
+        return None, node_id
+
+    def select_launched(self, t: float) -> "MissionPlan":
+        """Return the plan without the sorties that launch after `t`."""
+        joined = tuple(item for item in self.joined if item.sortie.launch_s <= t)
+        return self if joined == self.joined else msgspec.structs.replace(self, joined=joined)
 
     def get_role(self, node_id: int) -> Role:
         if node_id in self.tablet_ids:
@@ -190,18 +270,27 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_launch_time_s(self, node_id: int) -> float:
         """Drones launch in the order of the roster, the replicas first. Tablets are on."""
-        drone_ids = *self.replica_ids, *self.scout_ids
-        index = 0 if node_id in self.tablet_ids else drone_ids.index(node_id)
-        return self.sortie.start_s + index * self.navigation.launch_interval_s
+        sortie, delay_s = self._find_launch(node_id)
+        return delay_s + (sortie.launch_s if self.get_role(node_id) == "scout" else sortie.start_s)
 
     def get_radio_end_s(self, node_id: int) -> float:
         """Return when the drone's chip and radio stop; infinite without a limit."""
-        return self.get_launch_time_s(node_id) + (self.radio_time_s or math.inf)
+        sortie, delay_s = self._find_launch(node_id)
+        return sortie.launch_s + delay_s + (self.radio_time_s or math.inf)
+
+    def _find_launch(self, node_id: int) -> tuple[Sortie, float]:
+        """Return the node's sortie, and the time from the first drone's launch to its own."""
+        joined, own_id = self.locate_node(node_id)
+        if joined:
+            return joined.sortie, (own_id - 1) * self.navigation.launch_interval_s
+        drone_ids = *self.replica_ids, *self.scout_ids
+        index = 0 if node_id in self.tablet_ids else drone_ids.index(node_id)
+        return self.sortie, index * self.navigation.launch_interval_s
 
     @property
     def radio_end_s(self) -> float:
         """When the first drone stops."""
-        return self.sortie.start_s + (self.radio_time_s or math.inf)
+        return self.sortie.launch_s + (self.radio_time_s or math.inf)
 
     @property
     def epoch_limit(self) -> int:
@@ -214,10 +303,16 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         """Return the plan of each sortie that this one covers; see `site_plan`."""
         return (self,)
 
+    def list_logged_sorties(self) -> list["MissionPlan"]:
+        """Return the plans of those with logs of their own, each with the ones that joined it."""
+        return add_joined_sorties(self.list_sorties())
+
     def get_node_name(self, node_id: int) -> str:
         if node_id in self.tablet_ids:
             return get_tablet_name(self.tablet_ids.index(node_id))
-        return f"{self.get_role(node_id)}-{self.sortie.drone_offset + node_id:03d}"
+        joined, own_id = self.locate_node(node_id)
+        drone_offset = (joined.sortie if joined else self.sortie).drone_offset
+        return f"{self.get_role(node_id)}-{drone_offset + own_id:03d}"
 
     def list_names(self, node_ids: Iterable[int]) -> list[str]:
         return list(map(self.get_node_name, node_ids))
@@ -226,7 +321,39 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
         """Return where a tablet stands, or where a drone launches."""
         if self.tablet_positions and node_id in self.tablet_ids:
             return self.tablet_positions[self.tablet_ids.index(node_id)]
-        return self.entrance
+        joined, _ = self.locate_node(node_id)
+        return joined.entrance if joined else self.entrance
 
     def get_floor(self, z: float) -> int:
         return max(0, bisect.bisect_right(self.floor_levels_m, z) - 1)
+
+
+def add_joined_sorties(plans: Sequence[MissionPlan]) -> list[MissionPlan]:
+    """Return those of a site's `plans` that have logs, each with the sorties that join it."""
+    hosts = [plan for plan in plans if plan.sortie.has_logs]
+    next_starts_s = *(host.sortie.start_s for host in hosts[1:]), math.inf
+    return [
+        msgspec.structs.replace(
+            host,
+            joined=tuple(
+                _create_joined_sortie(host, plan)
+                for plan in plans
+                if plan.sortie.number > host.sortie.number and plan.sortie.launch_s < next_start_s
+            ),
+        )
+        for host, next_start_s in zip(hosts, next_starts_s, strict=True)
+    ]
+
+
+def _create_joined_sortie(host: MissionPlan, plan: MissionPlan) -> JoinedSortie:
+    """Its scouts match their poses with the map, which begins at the earlier entrances."""
+    own, positions = plan.sortie, tuple(dict.fromkeys((host.entrance, host.tablet_positions[0])))
+    sortie = Sortie(own.number, own.launch_s, own.drone_offset, joined_at=own.launch_s)
+    sortie = msgspec.structs.replace(sortie, has_map=True, match_positions=positions)
+    return JoinedSortie(sortie, plan.entrance, plan.replica_count, plan.drone_count)
+
+
+@functools.lru_cache(maxsize=4)
+def _create_id_set(ids: range, excluded_ids: tuple[int, ...]) -> Container[int]:
+    """Every frame consults it, so it is a built-in type."""
+    return frozenset(ids).difference(excluded_ids) if set(ids) & set(excluded_ids) else ids

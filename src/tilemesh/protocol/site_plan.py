@@ -20,7 +20,7 @@ class SitePlan(MissionPlan, frozen=True, kw_only=True):
         return self.sortie_plans
 
     @property
-    def drone_ids(self) -> range:
+    def own_drone_ids(self) -> range:
         return range(1, 1 + sum(plan.drone_count for plan in self.sortie_plans))
 
     @property

@@ -131,7 +131,7 @@ class ReplicationService:
             elif isinstance(message, RegisterRequest):
                 self._holder.handle_request(now, source, message, can_store=self._can_store(now))
             elif isinstance(message, RestoreRequest | RestoreReply):
-                if source not in plan.scout_ids and message.shard in self._shards:
+                if plan.get_role(source) != "scout" and message.shard in self._shards:
                     shard = self._touched_shards[message.shard] = self._shards[message.shard]
                     shard.handle_restore(now, source, message)
             elif isinstance(message, CheckpointMessage):

@@ -36,7 +36,8 @@ def read_legs(world: World, directory: RunDirectory, node_id: int, name: str) ->
 
 def restore_position(mission: Mission, node_id: int, publish_leg: LegPublisher) -> list[Leg]:
     """Publish the last logged leg of a drone whose node is not running, and return all legs."""
-    legs = read_legs(mission.world, mission.directory, node_id, mission.names[node_id])
+    world, own_id = mission.locate_drone(node_id)
+    legs = read_legs(world, mission.directory, own_id, mission.names[node_id])
     if legs:
         publish_leg(node_id, legs[-1])
     return legs
@@ -60,4 +61,4 @@ def resume_drone(
             publish_leg(node_id, record)
 
     legs = restore_position(mission, node_id, publish_leg)
-    return Drone(mission.world, node_id, boot_s, legs, write_record)
+    return Drone(*mission.locate_drone(node_id), boot_s, legs, write_record)

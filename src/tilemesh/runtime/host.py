@@ -36,7 +36,8 @@ class NodeHost(NodeLoop):
 
         `are_records_durable` fsyncs the line files; `waited_s` is `Platform.waited_s`.
         """
-        plan, scenario, name = mission.plan, mission.scenario, mission.names[node_id]
+        plan, scenario = mission.get_node_plan(node_id, now), mission.scenario
+        name = mission.names[node_id]
         self._mission, self._publish = mission, publish
         self._has_limits = plan.get_role(node_id) != "tablet"
         self._sensor_bytes = scenario.sensor.width * scenario.sensor.height * SENSOR_PIXEL_BYTES
@@ -57,7 +58,7 @@ class NodeHost(NodeLoop):
             mission.node_factory,
             platform,
             devices,
-            RadioPort(plan, scenario.radio, seed),
+            RadioPort(mission.plan, scenario.radio, seed),
             disk,
             are_records_durable,
         )

@@ -5,6 +5,8 @@ from collections.abc import Iterable, Sequence
 from contextlib import closing
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from tilemesh.nodes.factory import create_node, initialize_node_disk
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.disk import SqliteDisk
@@ -24,7 +26,10 @@ class Mission:
     def __init__(
         self, world: World, plan: MissionPlan, output_directory: str | Path, options: RunOptions
     ) -> None:
+        """`plan` has every sortie that joins that of `world`; see `get_node_plan`."""
         self.world = world
+        numbers = (item.sortie.number for item in plan.joined)
+        self._joined_worlds = {number: world.select_sortie(number) for number in numbers}
         self.scenario = world.scenario
         self.plan = plan
         self.options = options
@@ -40,21 +45,37 @@ class Mission:
         self.host_interval_s = radio.host_interval_ms / 1000
         self.start_s = plan.sortie.start_s
         self.destroyed_names: set[str] = set()
-        """The nodes that earlier sorties' faults have destroyed."""
+        """The nodes that earlier sorties have lost."""
         end_s = self.scenario.duration_s + self.scenario.drain_s
         self.air = Air(
             radio, self.links, min(end_s, world.launch.idle_s) - self.start_s, self.start_s
         )
 
+    def get_node_plan(self, node_id: int, now: float) -> MissionPlan:
+        """A drone keeps the plan of its launch. A tablet gets a new one with each sortie."""
+        joined, _ = self.plan.locate_node(node_id)
+        launch_s = (joined.sortie if joined else self.plan.sortie).launch_s
+        return self.plan.select_launched(now if node_id in self.plan.tablet_ids else launch_s)
+
+    def locate_drone(self, node_id: int) -> tuple[World, int]:
+        """Return the world of the drone's own sortie, and its id there."""
+        joined, own_id = self.plan.locate_node(node_id)
+        return self._joined_worlds[joined.sortie.number] if joined else self.world, own_id
+
+    def record_joined_sortie(self, number: int) -> None:
+        """Store its plan. That is replaced if its own logs begin."""
+        plan = self._joined_worlds[number].create_mission_plan(self.plan.key)
+        self.directory.write_plan(replace(plan, sortie=replace(plan.sortie, has_logs=False)))
+
     def create_directory(self) -> None:
         """Create the run directory with every node's initialized disk."""
-        self.directory.create(self.scenario, self.plan)
+        self.directory.create(self.scenario, replace(self.plan, joined=()))
         self.create_node_disks(self.node_ids)
 
     def create_node_disks(self, node_ids: Sequence[int]) -> None:
         initialize_disk = self.options.disk_initializer or initialize_node_disk
         for node_id in node_ids:
-            self.directory.get_node_directory(self.names[node_id]).mkdir()
+            self.directory.get_node_directory(self.names[node_id]).mkdir(exist_ok=True)
         for node_id in self.filter_disk_owners(node_ids):
             path = self.get_database_path(node_id)
             try:

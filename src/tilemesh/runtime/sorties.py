@@ -1,8 +1,9 @@
-"""Flies a scenario's sorties one after another, into one run directory.
+"""Flies a scenario's sorties into one run directory.
 
-No node runs between two sorties. Before a launch, each running tablet rebuilds the map from its own
-archives. One at the sortie's entrance loads that checkpoint onto the replicas, and the others learn
-only the plan, which has the checkpoint's digest.
+A sortie that joins another is flown with that; see `scenario.launches`. No node runs between the
+end of one sortie's logs and the start of the next ones. Before that start, each running tablet
+rebuilds the map from its own archives. One at the sortie's entrance loads that checkpoint onto the
+replicas, and the others learn only the plan, which has the checkpoint's digest.
 """
 
 import logging
@@ -53,20 +54,21 @@ def fly_sorties(
     fly_mission: Callable[[Mission], RunRecord],
 ) -> RunRecord:
     """`fly_mission` runs the nodes of one sortie. This writes `run.json`."""
-    mission = Mission(world, world.create_mission_plan(key), output_directory, options)
+    mission = Mission(world, world.create_mesh_plan(key), output_directory, options)
     mission.create_directory()
     record = fly_mission(mission)
-    for number in range(1, len(world.launches)):
+    for number in (item.sortie.number for item in world.launches[1:] if item.sortie.has_logs):
         if record.end_reason in ("stopped", "interrupted"):
             break
-        earlier_plan, sortie_world = mission.plan, world.select_sortie(number)
+        earlier, sortie_world = mission, world.select_sortie(number)
         mission = Mission(
-            sortie_world, sortie_world.create_mission_plan(key), output_directory, options
+            sortie_world, sortie_world.create_mesh_plan(key), output_directory, options
         )
         mission.destroyed_names = {n for f in record.faults if f.kind == "destroy" for n in f.nodes}
+        mission.destroyed_names |= {collision.node for collision in record.collisions}
         try:
-            _import_disks(mission, earlier_plan, record.shutdowns)
-            _prepare_sortie(mission, world.launches[number - 1].idle_s)
+            _import_disks(mission, earlier.plan, record.shutdowns)
+            _prepare_sortie(mission, earlier.world.launch.idle_s)
         except KeyboardInterrupt:
             record = replace(record, end_reason="interrupted", valid=False)
         except (OSError, sqlite3.Error) as error:
@@ -134,9 +136,11 @@ def _prepare_sortie(mission: Mission, idle_since_s: float) -> None:
     mission.plan = plan = replace(plan, sortie=sortie)
     for node_id, tiles in rebuilt.items():
         with open_disk(node_id) as disk:
-            prepare_tablet(disk, node_id, plan, tiles)
-    mission.directory.write_plan(plan)
-    mission.create_node_disks(plan.drone_ids)
+            prepare_tablet(disk, node_id, mission.get_node_plan(node_id, mission.start_s), tiles)
+    mission.directory.write_plan(replace(plan, joined=()))
+    mission.create_node_disks(
+        [n for n in plan.drone_ids if mission.names[n] not in mission.destroyed_names]
+    )
     load_bytes = _LOAD_BYTES_PER_S * (plan.sortie.start_s - idle_since_s) / plan.replica_count
     max_bytes = min(load_bytes, _MAX_FLASH_FRACTION * plan.flash_bytes)
     for node_id in plan.replica_ids:

@@ -251,9 +251,10 @@ class TabletSection(Section, frozen=True):
 
 class SortieSection(Section, frozen=True):
     at_s: Seconds
-    drones: Annotated[int, Meta(ge=MIN_REPLICA_COUNT + 1, le=MAX_DRONE_COUNT)]
+    drones: Annotated[int, Meta(ge=1, le=MAX_DRONE_COUNT)]
     entrance: Annotated[int, Meta(ge=0)] = 0
-    replicas: Annotated[int, Meta(ge=MIN_REPLICA_COUNT, le=MAX_DRONE_COUNT)] | None = None
+    replicas: Annotated[int, Meta(ge=0, le=MAX_DRONE_COUNT)] | None = None
+    """0 is for a sortie that only joins an earlier one."""
     placement_error_m: Annotated[float, Meta(ge=0, le=100)] = 0
     placement_error_deg: Annotated[float, Meta(ge=0, le=180)] = 0
 

@@ -4,11 +4,17 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Final
 
-from tilemesh.protocol.mission import count_sortie_epochs
+from tilemesh.protocol.mission import MAX_JOINED_COUNT, count_sortie_epochs
 from tilemesh.protocol.versions import EPOCH_COUNT
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.launches import list_launches
-from tilemesh.scenario.schema import BuildingSection, Fault, Scenario, SwarmSection
+from tilemesh.scenario.schema import (
+    MIN_REPLICA_COUNT,
+    BuildingSection,
+    Fault,
+    Scenario,
+    SwarmSection,
+)
 
 _FILE_KEYS: Final = ("path", "scale", "up_axis", "floor_levels_m", "bounds")
 _CAMERA_KEYS: Final = ("intrinsics", "color_intrinsics", "depth_scale", "time_unit")
@@ -53,28 +59,43 @@ def _validate_sorties(scenario: Scenario) -> None:
     swarm, launches = scenario.swarm, list_launches(scenario)
     if not swarm.is_exploring or swarm.hotspot_drones:
         raise ScenarioError('sorties need swarm.navigation = "explore", without hotspot_drones')
-    if swarm.radio_time_s is None:
-        raise ScenarioError("sorties need swarm.radio_time_s, since they cannot overlap")
     for index, (previous, launch) in enumerate(pairwise(launches)):
         key, section = f"sorties[{index}]", launch.section
         _validate_start(key, section.entrance, "at_s", section.at_s, scenario)
-        if section.at_s < previous.idle_s:
+        if section.at_s <= previous.section.at_s:
             raise ScenarioError(
-                f"{key}.at_s = {section.at_s:g}: sorties cannot overlap, and the one before is on "
-                f"until {previous.idle_s:g} s; launch later, or reduce swarm.radio_time_s"
+                f"{key}.at_s = {section.at_s:g} must be after the launch before it, at "
+                f"{previous.section.at_s:g} s"
             )
-        if (replica_count := launch.swarm.requested_replica_count) >= section.drones:
+        if (section.replicas or 0) >= section.drones:
             raise ScenarioError(f"{key}.replicas leaves no scout among drones = {section.drones}")
+        if 0 < (section.replicas or 0) < MIN_REPLICA_COUNT:
+            raise ScenarioError(f"{key}.replicas must be 0, or at least {MIN_REPLICA_COUNT}")
+        joined = (
+            item
+            for item in launches[: index + 2]
+            if item.sortie.joined_at is not None and item.idle_s > section.at_s
+        )
+        if sum(item.section.drones for item in joined) > MAX_JOINED_COUNT:
+            raise ScenarioError(f"{key}: at most {MAX_JOINED_COUNT} drones may join a sortie")
+        if not launch.sortie.has_logs:
+            continue
+        replica_count, start_s = launch.swarm.requested_replica_count, launch.sortie.start_s
+        if not 0 < replica_count < section.drones:
+            raise ScenarioError(
+                f"{key}: no earlier sortie is on at {section.at_s:g} s, so this one needs "
+                f"{MIN_REPLICA_COUNT} replicas and a scout"
+            )
         if launch.sortie.first_epoch + count_sortie_epochs(replica_count) > EPOCH_COUNT:
             raise ScenarioError(
                 f"{key}: the versions have room for only {index + 1} sorties of this size"
             )
         for fault_index, fault in enumerate(scenario.faults):
             duration_s = 0 if fault.kind in ("destroy", "collapse") else fault.duration_s
-            if fault.at_s < section.at_s <= fault.at_s + fault.spread_s + duration_s:
+            if fault.at_s < start_s <= fault.at_s + fault.spread_s + duration_s:
                 raise ScenarioError(
-                    f"faults[{fault_index}] must end before {key}.at_s = {section.at_s:g}, or "
-                    "begin with it"
+                    f"faults[{fault_index}] must end before the replicas of {key} launch at "
+                    f"{start_s:g} s, or begin then"
                 )
 
 

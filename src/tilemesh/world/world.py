@@ -16,7 +16,7 @@ from numpy.typing import ArrayLike
 
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import SensorFrame
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import MissionPlan, add_joined_sorties
 from tilemesh.protocol.site_plan import join_plans
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.launches import list_launches
@@ -144,10 +144,12 @@ class World:
         world.scenario = msgspec.structs.replace(self.scenario, swarm=swarm)
         entrance, flights = self.entrances[launch.section.entrance], {}
         for node_id in range(1, swarm.drones + 1):
-            launch_s = launch.sortie.start_s + (node_id - 1) * swarm.launch_interval_s
+            is_replica = node_id <= swarm.requested_replica_count
+            launch_s = launch.sortie.start_s if is_replica else launch.sortie.launch_s
+            launch_s += (node_id - 1) * swarm.launch_interval_s
             flights[node_id] = Flight(
                 np.array([[launch_s, *entrance]]),
-                role="replica" if node_id <= swarm.requested_replica_count else "scout",
+                role="replica" if is_replica else "scout",
                 floor=0,
                 arrival_s=launch_s,
                 sweep_end_s=launch_s,
@@ -199,6 +201,13 @@ class World:
         """Return the roster of all sorties, without a key."""
         worlds = map(self.select_sortie, range(len(self.launches)))
         return join_plans([world.create_mission_plan(b"") for world in worlds])
+
+    def create_mesh_plan(self, key: bytes) -> MissionPlan:
+        """Return this sortie's plan with all that will join it, which no node knows in advance."""
+        number, next_start_s = self.launch.sortie.number, self.launch.next_start_s
+        later = (item.sortie for item in self.launches[number + 1 :])
+        worlds = (self.select_sortie(item.number) for item in later if item.launch_s < next_start_s)
+        return add_joined_sorties([world.create_mission_plan(key) for world in (self, *worlds)])[0]
 
     def compute_station_checksum(self) -> float:
         return sum(sum(station.position) for station in self.flight_plan.stations)

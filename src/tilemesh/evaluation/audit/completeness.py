@@ -45,8 +45,7 @@ def check_disks(directory: RunDirectory, plan: MissionPlan) -> None:
     losses = list_disk_losses(directory)
     faults = (f for f in _list_faults(directory) if f.index >= 0 or f.target == SHUTDOWN_TARGET)
     crashes = [fault for fault in faults if fault.kind in CRASH_KINDS]
-    for node_id in (*plan.tablet_ids, *plan.replica_ids):
-        name = plan.get_node_name(node_id)
+    for name in *plan.list_names(plan.tablet_ids), *_list_launched_replicas(plan):
         path = directory.get_database_path(name).relative_to(directory.path)
         if directory.is_remote(name):
             reason = f"it has no record of {name}; pass each host's directory to `collect`"
@@ -139,10 +138,17 @@ def _list_started_nodes(directory: RunDirectory, plan: MissionPlan) -> list[str]
     """A run may end before a tablet's start."""
     end_s = max((record.end_s for record in _read_records(directory)), default=math.inf)
     scenario = directory.read_scenario()
-    end_s = min(end_s, list_launches(scenario)[len(plan.list_sorties()) - 1].idle_s)
+    end_s = min(end_s, list_launches(scenario)[plan.list_logged_sorties()[-1].sortie.number].idle_s)
     tablets = zip(plan.tablet_ids, scenario.all_tablets, strict=True)
     tablet_ids = [node_id for node_id, tablet in tablets if tablet.start_s < end_s or not node_id]
-    return plan.list_names(sorted((*tablet_ids, *plan.drone_ids)))
+    unlaunched_names = set(plan.list_names(plan.replica_ids)) - {*_list_launched_replicas(plan)}
+    names = plan.list_names(sorted((*tablet_ids, *plan.drone_ids)))
+    return [name for name in names if name not in unlaunched_names]
+
+
+def _list_launched_replicas(plan: MissionPlan) -> list[str]:
+    """A run may end while a joined sortie's replicas still wait on the ground."""
+    return [n for item in plan.list_logged_sorties() for n in item.list_names(item.replica_ids)]
 
 
 def _list_faults(directory: RunDirectory) -> list[FaultRecord]:

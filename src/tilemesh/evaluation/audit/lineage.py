@@ -8,27 +8,32 @@ from tilemesh.replication.checkpoint.records import TileCheckpoint
 
 
 def check_lineage(
-    tile: int, audits: Sequence[TileAudit], checkpoints: Sequence[TileCheckpoint | None]
+    tile: int,
+    numbers: Sequence[int],
+    audits: Sequence[TileAudit],
+    checkpoints: Sequence[TileCheckpoint | None],
 ) -> Iterator[Violation]:
-    """Both sequences are by sortie. The first sortie has no checkpoint."""
+    """The sequences have an item for each sortie with logs. The first has no checkpoint."""
     inherited_ids: list[list[str] | None] = [[]]
     """By sortie, the deltas in its checkpoint; None if they are unknown."""
-    for number, checkpoint in enumerate(checkpoints[1:], 1):
+    for number, checkpoint in zip(numbers[1:], checkpoints[1:], strict=True):
         inherited_ids.append(None)
         if checkpoint is None:
             yield 2, f"no disk has the checkpoint of tile {tile} for sortie {number}"
             continue
         origin, state = checkpoint.origin, checkpoint.load_state()
         if state is None:
-            inherited_ids[number] = []
+            inherited_ids[-1] = []
             continue
         delta_ids = None
-        if origin.sortie < number:
-            delta_ids = audits[origin.sortie].list_deltas_of_state(origin.version, state)
+        if origin.sortie < number and origin.sortie in numbers:
+            delta_ids = audits[numbers.index(origin.sortie)].list_deltas_of_state(
+                origin.version, state
+            )
         if delta_ids is None:
             yield 5, f"sortie {number} starts tile {tile} from a state that no earlier log produces"
-        elif (earlier_ids := inherited_ids[origin.sortie]) is not None:
-            inherited_ids[number] = earlier_ids + delta_ids
+        elif (earlier_ids := inherited_ids[numbers.index(origin.sortie)]) is not None:
+            inherited_ids[-1] = earlier_ids + delta_ids
     if len(audits) == 1 or inherited_ids[-1] is None:
         return
     counts = Counter([*inherited_ids[-1], *audits[-1].list_applied_deltas()])

@@ -245,7 +245,7 @@ def replay_run(path: str | Path) -> ReplayResult:
     directory = RunDirectory(path)
     plan = directory.read_plan()
     check_disks(directory, plan)
-    results = [_replay_sortie(directory, sortie_plan) for sortie_plan in plan.list_sorties()]
+    results = [_replay_sortie(directory, sortie_plan) for sortie_plan in plan.list_logged_sorties()]
     return ReplayResult(
         [row for result in results for row in result.applied],
         [text for result in results for text in result.mismatches],

@@ -90,12 +90,10 @@ class _Auditor:
         self._empty_replay = TileReplay(self._model, plan.max_base_age, ())
         check_disks(directory, plan)
         check_histories(directory, plan)
-        self.sortie_logs = [read_replica_logs(directory, item) for item in plan.list_sorties()]
-        self._drone_sorties = {
-            name: item.sortie.number
-            for item in plan.list_sorties()
-            for name in item.list_names(item.drone_ids)
-        }
+        self._plans = plan.list_logged_sorties()
+        """Every `sortie` below is an index into these, and into `sortie_logs`."""
+        self.sortie_logs = [read_replica_logs(directory, item) for item in self._plans]
+        self._drone_names = set(plan.list_names(plan.drone_ids))
         submits = [submit for logs in self.sortie_logs for submit in logs.list_submits()]
         check_model_hashes(directory, self._model, {submit.model_hash for submit in submits})
         check_boots(directory, plan, history, (submit.delta_id for submit in submits))
@@ -138,19 +136,23 @@ class _Auditor:
         violations = [violation for audit in audits for violation in audit.find_violations()]
         if len(audits) > 1:
             checkpoints = [logs.checkpoint.get(tile) for logs in self.sortie_logs]
-            violations += *audits[0].check_order(events), *check_lineage(tile, audits, checkpoints)
+            numbers = [plan.sortie.number for plan in self._plans]
+            violations += audits[0].check_order(events)
+            violations += check_lineage(tile, numbers, audits, checkpoints)
             violations = list(dict.fromkeys(violations))
         lost_count = sum(audit.count_lost_deltas() for audit in audits)
         return violations, audits[-1].count_parameter_bytes(), lost_count
 
     def _split_events(self, events: Iterable[HistoryEvent]) -> list[list[HistoryEvent]]:
-        """A scout's events are of its sortie, and a tablet's of the one that has their epoch."""
-        first_epochs = [plan.sortie.first_epoch for plan in self._plan.list_sorties()]
+        """A scout's events are of the logs that were open, and a tablet's of those of the epoch."""
+        first_epochs = [plan.sortie.first_epoch for plan in self._plans]
+        starts_s = [-inf, *(plan.sortie.start_s for plan in self._plans[1:])]
         sortie_events: list[list[HistoryEvent]] = [[] for _ in first_epochs]
         for event in events:
             epoch = get_epoch(event.version) if isinstance(event, ReadEvent) else 0
-            number = self._drone_sorties.get(event.node, bisect(first_epochs, epoch) - 1)
-            sortie_events[number].append(event)
+            is_drone = event.node in self._drone_names
+            count = bisect(starts_s, event.t) if is_drone else bisect(first_epochs, epoch)
+            sortie_events[count - 1].append(event)
         return sortie_events
 
     def _create_audit(
@@ -193,7 +195,7 @@ class _Auditor:
         )
 
     def _list_lost_disks(self, sortie: int, tile: int, t: float) -> set[str]:
-        logs, plan = self.sortie_logs[sortie], self._plan.list_sorties()[sortie]
+        logs, plan = self.sortie_logs[sortie], self._plans[sortie]
         shard = max(log.shard for log in logs.tiles[tile].values())
         node_ids = logs.past_members[shard] or plan.replica_ids
         lost = {name for fault in self._disk_losses if fault.at_s >= t for name in fault.nodes}

@@ -63,12 +63,12 @@ class SortieScorer:
     def score_sorties(self, plan: MissionPlan, run: RunRecord) -> tuple[SortieScores, ...]:
         scores, previous_end_s = [], 0.0
         for sortie_plan, launch in zip(plan.list_sorties(), self._world.launches, strict=False):
-            start_s, end_s = launch.sortie.start_s, min(launch.idle_s, run.end_s)
+            start_s, end_s = launch.sortie.launch_s, min(launch.idle_s, run.end_s)
             scores.append(
                 SortieScores(
                     start_s,
                     self._find_resurvey_delay(sortie_plan, end_s),
-                    *self._score_changes(previous_end_s, start_s, end_s),
+                    *self._score_changes(min(previous_end_s, start_s), start_s, end_s),
                     self._measure_returned_share(sortie_plan, run),
                 )
             )
@@ -86,7 +86,7 @@ class SortieScorer:
             return None if is_empty else TabletStore(database).read_status(t)
 
     def _find_resurvey_delay(self, plan: MissionPlan, end_s: float) -> float | None:
-        start_s, visibility = plan.sortie.start_s, self._truths[0].visibility
+        start_s, visibility = plan.sortie.launch_s, self._truths[0].visibility
         node_ids = {plan.sortie.drone_offset + node_id for node_id in plan.scout_ids}
         points_s = visibility.find_seen_times(end_s, self._outages, node_ids).points_s
         truth = None

@@ -66,9 +66,10 @@ class Timeline:
     def list_busiest_links(self, count: int) -> list[tuple[str, str, int]]:
         """Return (sender, receiver, air bytes), the largest first."""
         link_bytes: Counter[tuple[str, str]] = Counter()
+        plans = self._plan.list_logged_sorties()
         for node in self.nodes:
             for record in node.final_records:
-                plan = [p for p in self._plan.list_sorties() if p.sortie.start_s <= record.t][-1]
+                plan = [p for p in plans if p.sortie.start_s <= record.t][-1]
                 for sender, byte_count in record.counters.busiest_senders.items():
                     link_bytes[plan.get_node_name(sender), node.name] += byte_count
         return [(*link, byte_count) for link, byte_count in link_bytes.most_common(count)]

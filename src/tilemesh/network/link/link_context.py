@@ -47,12 +47,13 @@ class LinkContext:
     tablet_ids: Container[int] = field(init=False)
     scout_ids: Container[int] = field(init=False)
     node_count: int = field(init=False)
+    """Like `scout_ids`, it allows for the scouts that join in flight."""
 
     def __post_init__(self) -> None:
         """Every frame consults the roster."""
         plan = self.plan
-        self.tablet_ids, self.scout_ids = plan.tablet_ids, plan.scout_ids
-        self.node_count = len(plan.tablet_ids) + len(plan.replica_ids) + len(plan.scout_ids)
+        self.tablet_ids, self.scout_ids = plan.tablet_ids, plan.possible_scout_ids
+        self.node_count = plan.id_limit
 
     @property
     def frame_time_s(self) -> float:

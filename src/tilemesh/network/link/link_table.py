@@ -38,7 +38,7 @@ class LinkTable:
         self.links: dict[int, Link] = {}
         self.context = LinkContext(
             node_id=node_id,
-            key=plan.derive_key(b"tilemesh"),
+            key=plan.frame_key,
             frame_bytes=frame_bytes,
             bytes_per_s=plan.radio.bytes_per_s,
             plan=plan,

@@ -50,10 +50,12 @@ class Navigation:
 
     def __init__(self, context: NodeContext, verification: VerificationStore | None = None) -> None:
         self._context, self._verification = context, verification
-        node_id, plan, platform = context.node_id, context.plan, context.platform
+        node_id, plan, platform = context.node_id, context.team_plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
-        self._reporter = context.reporter
+        self._reporter, self._mesh_plan = context.reporter, context.plan
+        self._has_joined = plan is not context.plan
+        """The relays' tables are of their own sortie's flights, so it exchanges none with them."""
         self.table = SectorTable(plan, platform.charge_operations)
         self.navigator: HomingNavigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
@@ -94,6 +96,8 @@ class Navigation:
     def handle_message(
         self, now: float, source: int, message: PeerMessage | PriorityRegion
     ) -> None:
+        if isinstance(message, CellGossip | Gossip | Swath) and not self._is_teammate(source):
+            return
         if isinstance(message, CellGossip):
             self._cell_gossiper.handle_gossip(now, source, message)
         elif isinstance(message, Gossip):
@@ -107,6 +111,12 @@ class Navigation:
         elif message.task_id:
             status = TaskStatus(message.task_id, self._handle_task(message))
             self._send_message(now, source, status, TrafficClass.CONTROL, key="task")
+
+    def _is_teammate(self, node_id: int) -> bool:
+        plan = self._plan
+        if self._has_joined:
+            return node_id in plan.scout_ids
+        return node_id in plan.own_drone_ids or node_id in plan.tablet_ids
 
     def _handle_task(self, region: PriorityRegion) -> TaskState:
         navigator, grid, task = self.navigator, self._plan.grid, self._task
@@ -159,16 +169,16 @@ class Navigation:
             if navigator.is_relay != self._is_relay:
                 self._is_relay = navigator.is_relay
                 mesh.set_relaying(now, self._is_relay)
-        if navigator or self._node_id in self._plan.tablet_ids:
+        if not self._has_joined and (navigator or self._node_id in self._plan.tablet_ids):
             self._gossiper.poll(now, navigator, self._is_relay)
             is_exploring = navigator is not None and navigator.get_activity() == "exploring"
             self._cell_gossiper.poll(now, is_exploring=is_exploring, is_relay=self._is_relay)
 
     def _read_links(self) -> Links:
-        mesh, replica_count = self._mesh, self._plan.replica_count
+        mesh, replica_count = self._mesh, self._mesh_plan.replica_count
         neighbours, routed_count = mesh.list_neighbours(), 0
         if self._is_relay:
-            routed_count = sum(map(mesh.has_route, self._plan.replica_ids))
+            routed_count = sum(map(mesh.has_route, self._mesh_plan.replica_ids))
             has_majority = routed_count > min(replica_count / 2, LARGE_PARTITION_SIZE)
         else:
             has_majority = any(item.node_id not in self._plan.tablet_ids for item in neighbours)

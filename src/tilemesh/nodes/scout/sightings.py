@@ -144,7 +144,7 @@ class SightingReporter:
         retry_factor = self._context.mesh.get_retry_factor()
         self._region_report_at = now + _REGION_INTERVAL_S * retry_factor
         is_permitted = has_permit(self._context)
-        is_resurvey = self._context.plan.sortie.number > 0 and not is_permitted
+        is_resurvey = self._context.team_plan.sortie.number > 0 and not is_permitted
         if includes_all := now >= self._report_at and (is_permitted or is_resurvey):
             interval_s = _RESURVEY_INTERVAL_S if is_resurvey else _INTERVAL_S
             self._report_at = now + interval_s * retry_factor

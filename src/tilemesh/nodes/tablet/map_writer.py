@@ -108,7 +108,7 @@ class MapWriter:
         self.has_votes = VOTES.schema in read_schema(self._disk.database)
         if FORMAT.read_version(self._disk.database):
             store = TabletStore(self._disk.database)
-            if self._layout.sortie_start_s:
+            if self._layout.valid_from_s:
                 with suppress(msgspec.DecodeError, TypeError):  # The layout has no checksum.
                     self._layout = self._layout.add_earlier_sorties(store.read_layout())
             self._sequence = store.read_last_sequence()

@@ -72,6 +72,8 @@ def create_map_layout(plan: MissionPlan, tablet_id: int = TABLET_ID) -> MapLayou
         search_maximum=plan.search_maximum,
         site=plan.site,
         sortie_start_s=plan.sortie.start_s,
+        sortie_joined_at=plan.sortie.joined_at,
+        joined_sorties=tuple((item.sortie.number, item.sortie.launch_s) for item in plan.joined),
         sortie_number=plan.sortie.number,
     )
 

@@ -70,17 +70,30 @@ class MapLayout(msgspec.Struct, frozen=True):
     """The far corner of the box to search. None stands for the end of the grid."""
     site: Site | None = None
     sortie_start_s: float = 0.0
+    sortie_joined_at: float | None = None
+    """When its scouts launched, if that was before its own logs began."""
+    joined_sorties: tuple[tuple[int, float], ...] = ()
+    """The number and the launch time of each later sortie whose scouts are among the drones."""
     earlier_sorties: tuple["MapLayout", ...] = ()
     """Each has its own shards and drones, to which the statuses of its time refer."""
     sortie_number: int = 0
 
+    @property
+    def sortie_launch_s(self) -> float:
+        return self.sortie_start_s if self.sortie_joined_at is None else self.sortie_joined_at
+
+    @property
+    def valid_from_s(self) -> float:
+        """When the last of its drones' sorties launched."""
+        return max((self.sortie_start_s, *(launch_s for _, launch_s in self.joined_sorties)))
+
     def select_sortie(self, t: float) -> "MapLayout":
         layouts = self, *reversed(self.earlier_sorties)
-        return next((layout for layout in layouts if layout.sortie_start_s <= t), self)
+        return next((layout for layout in layouts if layout.valid_from_s <= t), self)
 
     def add_earlier_sorties(self, stored: "MapLayout") -> "MapLayout":
         layouts = *stored.earlier_sorties, msgspec.structs.replace(stored, earlier_sorties=())
-        earlier = tuple(item for item in layouts if item.sortie_start_s < self.sortie_start_s)
+        earlier = tuple(item for item in layouts if item.valid_from_s < self.valid_from_s)
         return msgspec.structs.replace(self, earlier_sorties=earlier)
 
 

@@ -1,27 +1,23 @@
 """How much of a log may be unarchived at a given time, if all is to be archived in time."""
 
-import math
 from typing import Final
 
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import MissionPlan, compute_closing_margin
 
 COPY_COUNT: Final = 2
 """The tablets that a leader waits for, so that any one of them can be lost."""
-_MAX_MARGIN_S: Final = 60.0
-"""Covers a failover and the repetition of lost requests."""
-_MARGIN_FRACTION: Final = 0.25
 _ASSUMED_RATE_FRACTION: Final = 0.15
 """Of the bit rate. It is under half of what a tablet requests once the archive has priority."""
 
 
 def compute_closing_time(plan: MissionPlan) -> float:
     """Return the mission time from which no shard appends a delta; infinite without a limit."""
-    return plan.radio_end_s - min(_MAX_MARGIN_S, _MARGIN_FRACTION * (plan.radio_time_s or 0))
+    return plan.radio_end_s - compute_closing_margin(plan.radio_time_s or 0)
 
 
 def compute_half_time(plan: MissionPlan) -> float:
     """Return the mission time from which the tablets no longer wait for spare air time."""
-    return plan.sortie.start_s + (plan.radio_time_s or math.inf) / 2
+    return (plan.sortie.start_s + plan.radio_end_s) / 2
 
 
 def compute_backlog_limit(plan: MissionPlan, now: float) -> float:

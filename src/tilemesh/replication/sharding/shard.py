@@ -345,7 +345,7 @@ class Shard:
         members, sequence = log.configuration.members, log.configuration.sequence
         redirect = Redirect(log.group, context.node_id, members, sequence, pause_s)
         for client in sorted(clients):
-            if client in context.plan.scout_ids:
+            if client in context.plan.possible_scout_ids:
                 context.send_message(client, redirect, key=("redirect", log.group))
 
     def _can_defer_read(self) -> bool:

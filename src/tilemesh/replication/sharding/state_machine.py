@@ -28,7 +28,7 @@ class StateMachine:
         self._log = log
         self._tiles = tiles
         self._model = model
-        self.outcomes = OutcomeStore(context.database, log.group, context.plan.drone_count)
+        self.outcomes = OutcomeStore(context.database, log.group, context.plan.id_limit)
         if log.is_repaired or not self._is_state_intact():
             self._reset_state()
         self._set_epoch()

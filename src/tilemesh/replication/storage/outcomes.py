@@ -20,9 +20,10 @@ class OutcomeStore:
     and a delta counts as new only if the stored ids of its writer match that digest.
     """
 
-    def __init__(self, database: sqlite3.Connection, shard: int, drone_count: int) -> None:
-        self._database, self._shard = database, shard
-        self._digests = array("H", bytes(2 * (drone_count + 1)))
+    def __init__(self, database: sqlite3.Connection, shard: int, id_limit: int) -> None:
+        self._database, self._shard, self._id_limit = database, shard, id_limit
+        self._digests = array("H")
+        """By node id, up to the highest that has an outcome."""
 
     @property
     def nbytes(self) -> int:
@@ -41,10 +42,11 @@ class OutcomeStore:
         """Raises `CorruptRecordError` if the outcome is corrupt, or may have vanished."""
         key, node_id = msgspec.msgpack.encode(delta_id), delta_id.node_id
         outcome = OUTCOMES.read(self._database, self._shard, key)
-        if outcome is None and node_id < len(self._digests):
+        if outcome is None and node_id < self._id_limit:
+            digest = self._digests[node_id] if node_id < len(self._digests) else 0
             prefix = key[:1] + msgspec.msgpack.encode(node_id)
             keys = OUTCOMES.list_items(self._database, self._shard, prefix)
-            if key in keys or sum(map(_hash_key, keys)) & _DIGEST_MASK != self._digests[node_id]:
+            if key in keys or sum(map(_hash_key, keys)) & _DIGEST_MASK != digest:
                 raise CorruptRecordError(f"shard {self._shard} lacks an outcome of node {node_id}")
         return outcome
 
@@ -62,10 +64,11 @@ class OutcomeStore:
 
     def delete_outcomes(self) -> None:
         OUTCOMES.delete_from(self._database, self._shard)
-        self._digests = array("H", bytes(self.nbytes))
+        self._digests = array("H")
 
     def _add_key(self, node_id: int, key: bytes) -> None:
-        if node_id < len(self._digests):
+        if node_id < self._id_limit:
+            self._digests.frombytes(bytes(2 * max(0, node_id + 1 - len(self._digests))))
             self._digests[node_id] = (self._digests[node_id] + _hash_key(key)) & _DIGEST_MASK
 
 

@@ -14,6 +14,7 @@ from itertools import count
 from pathlib import Path
 from typing import Final, Protocol
 
+from tilemesh.protocol.mission import Sortie
 from tilemesh.runtime.disk import copy_database, list_node_files
 from tilemesh.runtime.faults.events import list_fault_events
 from tilemesh.runtime.faults.shutdowns import find_landing_entrance
@@ -82,14 +83,19 @@ class FaultInjector:
         """Every `index` below is a position in this list."""
         plan, tablets = mission.plan, mission.scenario.all_tablets
         self._unstarted_ids: set[int] = set()
-        for node_id, tablet in zip(plan.tablet_ids, tablets, strict=True):
+        starts_s = {n: tablet.start_s for n, tablet in zip(plan.tablet_ids, tablets, strict=True)}
+        for sortie in (item.sortie for item in plan.joined if item.sortie.launch_s >= start_s):
+            self._schedule(sortie.launch_s, partial(self._join_sortie, sortie))
+        for node_id in mission.node_ids:
+            joined, _ = plan.locate_node(node_id)
+            node_start_s = joined.sortie.launch_s if joined else starts_s.get(node_id, 0)
             if mission.names[node_id] in mission.destroyed_names:
                 self.lost_ids.add(node_id)
                 self._destroyed_ids.add(node_id)
-            elif tablet.start_s > start_s:
+            elif node_start_s > start_s:
                 self._unstarted_ids.add(node_id)
                 self._down_ids.add(node_id)
-                self._schedule(tablet.start_s, partial(self._restart_node, node_id))
+                self._schedule(node_start_s, partial(self._restart_node, node_id))
         for index, (_, fault) in enumerate(self._events):
             if fault.kind == "rollback":
                 snapshot_s = max(0, fault.at_s - fault.rollback_s)
@@ -179,6 +185,18 @@ class FaultInjector:
     def _schedule(self, t: float, action: Callable[[], None]) -> None:
         heappush(self._actions, (t, next(self._sequence), action))
 
+    def _join_sortie(self, sortie: Sortie) -> None:
+        self._mission.record_joined_sortie(sortie.number)
+        for node_id in self._mission.plan.tablet_ids:
+            self._reload_plan(node_id, sortie.launch_s)
+
+    def _reload_plan(self, node_id: int, now: float) -> None:
+        """A tablet restarts with the new plan, as soon as it runs."""
+        if node_id in self._pause_indices:
+            self._schedule(now + 1, partial(self._reload_plan, node_id, now + 1))
+        elif not self.is_down(node_id):
+            self.crash_node(node_id, now)
+
     def _shut_down_drone(self, node_id: int) -> None:
         mission, is_running = self._mission, not self.is_down(node_id)
         self.lost_ids.add(node_id)
@@ -191,7 +209,8 @@ class FaultInjector:
             self._driver.kill_node(node_id)
         if node_id in self._hosted_ids:
             name, t = mission.names[node_id], mission.plan.get_radio_end_s(node_id)
-            entrance = find_landing_entrance(mission.world, mission.directory, node_id, name, t)
+            world, own_id = mission.locate_drone(node_id)
+            entrance = find_landing_entrance(world, mission.directory, own_id, name, t)
             self.shutdowns.append(ShutdownRecord(name, t, entrance))
             directory = mission.directory.get_node_directory(name)
             if entrance is None and directory.exists():

@@ -56,7 +56,8 @@ def _is_match(
         case "leaders" | "hottest_leader":
             return node_id in leader_loads
         case "hotspot_scouts":
-            return role == "scout" and mission.world.flight_plan.flights[node_id].is_hotspot
+            flight = mission.world.flight_plan.flights.get(node_id)
+            return flight is not None and flight.is_hotspot
         case "scouts":
             return role == "scout"
         case "replicas":

@@ -74,7 +74,7 @@ class Simulator:
     ) -> None:
         """`mission` is one sortie of `world`; by default the first."""
         self.mission = mission or Mission(
-            world, world.create_mission_plan(_derive_key(world)), output_directory, options
+            world, world.create_mesh_plan(_derive_key(world)), output_directory, options
         )
         self.control = MissionControl(self.mission, self, self.mission.node_ids)
         self.now = float(self.mission.start_s)
@@ -191,16 +191,18 @@ class Simulator:
 
     def _start_workers(self) -> None:
         """Each worker gets its share of each role, with sensor frames spread over their period."""
-        mission, world = self.mission, self.mission.world
+        mission = self.mission
         worker_count = min(mission.options.worker_count, len(mission.node_ids))
         if worker_count == 1:
             return
         warm_kernels(mission)
         period_s = 1 / mission.scenario.sensor.rate_hz
-        drone_ids = sorted(
-            mission.plan.drone_ids,
-            key=lambda n: (mission.plan.get_role(n), world.get_frame_time(n, 0) % period_s),
-        )
+
+        def get_rank(node_id: int) -> tuple[str, float]:
+            world, own_id = mission.locate_drone(node_id)
+            return mission.plan.get_role(node_id), world.get_frame_time(own_id, 0) % period_s
+
+        drone_ids = sorted(mission.plan.drone_ids, key=get_rank)
         for index, node_id in enumerate([*mission.plan.tablet_ids, *drone_ids]):
             self._partition_indices[node_id] = index % worker_count
         for _ in range(worker_count):

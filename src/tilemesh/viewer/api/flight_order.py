@@ -49,7 +49,7 @@ def _read_order(tablet_map: TabletMap, snapshot: Snapshot, is_present: bool) -> 
     """The node's status has another tablet's order before the register does."""
     heard = decode_order(snapshot.status.flight_order) if snapshot.status else NO_ORDER
     order = max(heard, tablet_map.annotations.read_flight_order() if is_present else NO_ORDER)
-    return order.select_sortie(tablet_map.layout.select_sortie(snapshot.t).sortie_start_s)
+    return order.select_sortie(tablet_map.layout.select_sortie(snapshot.t).sortie_launch_s)
 
 
 def _measure_progress(

@@ -28,12 +28,15 @@ class SwarmPositions:
 
     def __init__(self, world: World) -> None:
         self._flight_plan = world.flight_plan
-        plan = world.create_mission_plan(b"")
+        plan = world.create_mesh_plan(b"")
         self._tablet_positions = dict(zip(plan.tablet_ids, world.tablet_positions, strict=True))
-        self._further_positions = np.reshape(world.tablet_positions[1:], (-1, 3))
+        further_ids = plan.node_ids[plan.own_drone_ids.stop :]
+        self._further_positions = np.reshape([*map(plan.get_start_position, further_ids)], (-1, 3))
+        """Of the further tablets, and of the joined scouts at their launch."""
         launch_positions = self._get_planned_positions(0.0)
         node_count = len(launch_positions)
         self.steered_ids = frozenset(filter(world.is_steered, range(node_count)))
+        self.steered_ids |= set(further_ids).difference(plan.tablet_ids)
         self._autopilot_ids = sorted(world.flight_plan.flights.keys() - self.steered_ids)
         self.collisions_s = _allocate_shared_array(node_count)
         """By node id, when the current leg ends in a collision, or inf."""
