@@ -139,12 +139,12 @@ def run_node(
     swarm, it raises `LaunchError` unless `launch` is "resume" or "new".
     """
     run_directory = RunDirectory(directory)
-    plan = run_directory.read_plan()
+    plan = run_directory.read_current_plan()
     names = plan.list_names(plan.node_ids)
     if name not in names:
         raise ScenarioError(
             f"name is {name!r}; expected {', '.join(plan.list_names(plan.tablet_ids))}, or "
-            f"{names[1]} to {names[plan.drone_count]}"
+            f"{names[1]} to {names[plan.drone_ids[-1]]}"
         )
     if launch not in (None, *get_args(LaunchCommand)):
         raise ScenarioError(f'launch is {launch!r}; expected "new", "resume" or None')
@@ -152,6 +152,10 @@ def run_node(
     is_tablet = node_id in plan.tablet_ids
     if (viewer or launch) and not is_tablet:
         raise ScenarioError(f"name is {name!r}; only the tablet can have a viewer or a launch")
+    if is_tablet and (plan.sortie.number or plan.joined):
+        if launch == "new":
+            raise ScenarioError(f'{directory} has later sorties; plan again for a "new" launch')
+        launch = "resume"
     if is_tablet and node_id != TABLET_ID:  # Two tablets that start at once would each launch.
         if launch == "new":
             raise ScenarioError(f'name is {name!r}; only tablet 0 can start a "new" launch')

@@ -29,7 +29,7 @@ class BenchDriver(ScriptedDriver):
         super().__init__(frame=WALL_FRAME, phase=phase, has_autopilot=True)
         self.bench, self.node_id, self.offset_s = bench, node_id, offset_s
         self.events, self.error = [], None
-        self.is_in_range = self.is_running = self.has_power = True
+        self.is_in_range = self.is_running = self.has_power = self.has_sensor = True
         self.turn = threading.Semaphore(0)
         self._frame_at = 0.0
 
@@ -37,7 +37,7 @@ class BenchDriver(ScriptedDriver):
         return self.bench.now + self.offset_s
 
     def read_sensor(self):
-        if self.bench.now < self._frame_at or self.node_id not in self.bench.plan.scout_ids:
+        if self.bench.now < self._frame_at or not self.has_sensor:
             return None
         self._frame_at = self.bench.now + 0.5
         return self.frame
@@ -69,12 +69,14 @@ class Bench:
         self.names = [self.plan.get_node_name(n) for n in range(self.plan.drone_count + 1)]
         self.drivers, self.turn = {}, threading.Semaphore(0)
 
-    def start_node(self, name, clock_s=None, phase=None, **options):
+    def start_node(self, name, clock_s=None, phase=None, directory=None, **options):
         """`clock_s` is what the driver's clock shows now; by default, the bench's time."""
+        directory = directory or self.directory
+        plan = directory.read_current_plan()
 
         def run_driver():
             try:
-                run_node(self.directory.path, name, driver, **options)
+                run_node(directory.path, name, driver, **options)
             except (PowerCut, Exception) as error:
                 driver.error = error
             driver.is_running = False
@@ -83,7 +85,9 @@ class Bench:
         if phase is None:
             phase = FlightPhase.FLYING if name.startswith("scout") else FlightPhase.LANDED
         offset_s = 0.0 if clock_s is None else clock_s - self.now
-        self.drivers[name] = driver = BenchDriver(self, self.names.index(name), offset_s, phase)
+        node_id = plan.list_names(plan.node_ids).index(name)
+        self.drivers[name] = driver = BenchDriver(self, node_id, offset_s, phase)
+        driver.has_sensor = node_id in plan.scout_ids
         threading.Thread(target=run_driver, daemon=True).start()
         self.turn.acquire()
         return driver

@@ -13,6 +13,7 @@ from tilemesh.cli.inspect import inspect_scenario
 from tilemesh.cli.mujoco import fly_in_mujoco
 from tilemesh.cli.recover import recover_shards
 from tilemesh.cli.run import create_flight_command
+from tilemesh.cli.sortie import add_sortie
 from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.train import train_model
 from tilemesh.cli.view import export_run, forward_to_tak, render_picture, view_run
@@ -31,6 +32,7 @@ app.command("simulate", help="Fly a mission in virtual time, repeatably from its
 app.command("mujoco")(fly_in_mujoco)
 app.command("plan")(plan_hosts)
 app.command("node")(run_planned_nodes)
+app.command("sortie")(add_sortie)
 app.command("collect")(collect_hosts)
 app.command("inspect")(inspect_scenario)
 app.command("export")(export_run)

@@ -36,7 +36,7 @@ class _Delivery:
 class PersonSearch:
     def __init__(self, context: NodeContext) -> None:
         self._context, plan = context, context.plan
-        drone = plan.sortie.drone_offset + context.node_id
+        drone = plan.get_drone_number(context.node_id)
         self._detector = PersonDetector(plan.grid, drone, context.platform.charge_operations)
         self._reports: list[PersonReport] = []
         self._first_serial = context.platform.boot_id // 2

@@ -310,9 +310,12 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     def get_node_name(self, node_id: int) -> str:
         if node_id in self.tablet_ids:
             return get_tablet_name(self.tablet_ids.index(node_id))
+        return f"{self.get_role(node_id)}-{self.get_drone_number(node_id):03d}"
+
+    def get_drone_number(self, node_id: int) -> int:
+        """Return the number in a drone's name, which no other drone of the site has."""
         joined, own_id = self.locate_node(node_id)
-        drone_offset = (joined.sortie if joined else self.sortie).drone_offset
-        return f"{self.get_role(node_id)}-{drone_offset + own_id:03d}"
+        return (joined.sortie if joined else self.sortie).drone_offset + own_id
 
     def list_names(self, node_ids: Iterable[int]) -> list[str]:
         return list(map(self.get_node_name, node_ids))
@@ -347,7 +350,10 @@ def add_joined_sorties(plans: Sequence[MissionPlan]) -> list[MissionPlan]:
 
 def _create_joined_sortie(host: MissionPlan, plan: MissionPlan) -> JoinedSortie:
     """Its scouts match their poses with the map, which begins at the earlier entrances."""
-    own, positions = plan.sortie, tuple(dict.fromkeys((host.entrance, host.tablet_positions[0])))
+    own, positions = (
+        plan.sortie,
+        tuple(dict.fromkeys((host.entrance, host.get_start_position(TABLET_ID)))),
+    )
     sortie = Sortie(own.number, own.launch_s, own.drone_offset, joined_at=own.launch_s)
     sortie = msgspec.structs.replace(sortie, has_map=True, match_positions=positions)
     return JoinedSortie(sortie, plan.entrance, plan.replica_count, plan.drone_count)

@@ -36,8 +36,8 @@ def read_checkpoint(directory: RunDirectory, plan: MissionPlan) -> dict[int, Til
 
 def collect_archives(sources: Iterable[RunDirectory], output: RunDirectory, name: str) -> None:
     """Add to a collected tablet's archive what it had on the other hosts that ran it."""
-    plan, path = output.read_plan(), output.get_database_path(name)
-    if path.parent.exists():
+    path = output.get_database_path(name)
+    for plan in output.read_plan().list_logged_sorties() if path.parent.exists() else ():
         archive = _read_archive(path, plan)
         for source in sources:
             for segment in _read_archive(source.get_database_path(name), plan).segments:

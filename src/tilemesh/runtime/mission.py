@@ -69,7 +69,7 @@ class Mission:
 
     def create_directory(self) -> None:
         """Create the run directory with every node's initialized disk."""
-        self.directory.create(self.scenario, replace(self.plan, joined=()))
+        self.directory.create(self.scenario, self.plan)
         self.create_node_disks(self.node_ids)
 
     def create_node_disks(self, node_ids: Sequence[int]) -> None:

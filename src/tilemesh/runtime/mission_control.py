@@ -79,6 +79,8 @@ class MissionControl:
         process_count: int,
     ) -> RunRecord:
         reasons = list(self.invalid_reasons)
+        if end_reason == "interrupted" and end_s >= self._mission.world.launch.idle_s:
+            end_reason = "stopped"  # Only tablets were on, which are stopped for the next sortie.
         if end_reason == "interrupted":
             reasons.append(f"the run was interrupted at {end_s:.1f} s")
         begun, unreached = self.injector.records, self.injector.list_unreached_faults()

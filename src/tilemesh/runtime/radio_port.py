@@ -38,13 +38,20 @@ class CommandBatch(NamedTuple):
 
 class RadioPort:
     def __init__(
-        self, plan: MissionPlan, radio: RadioSection, seed: str, slot_count: int = QUEUE_FRAMES
+        self,
+        plan: MissionPlan,
+        radio: RadioSection,
+        seed: str,
+        slot_count: int = QUEUE_FRAMES,
+        id_limit: int | None = None,
     ) -> None:
+        """`id_limit` is for a real radio, which may reach drones that `plan` does not list."""
+        self._id_limit = id_limit or len(plan.node_ids)
         self._slot_count = slot_count
         self.next_event_s = math.inf
         self.waiting_bytes = 0
         """Of the frames that the node has yet to handle."""
-        self._plan, self._radio = plan, radio
+        self._radio = radio
         self._channel_count = min(plan.radio.channels, MAX_CHANNEL_COUNT)
         self._draw = random.Random(f"{seed}/radio").random
         self._events: list[tuple[float, int, RadioEvent | None]] = []
@@ -127,7 +134,7 @@ class RadioPort:
             self.waiting_bytes += len(event.frame)
 
     def _check_peer(self, node_id: int) -> None:
-        if node_id not in self._plan.node_ids:
+        if not 0 <= node_id < self._id_limit:
             raise LimitError(f"addressed a frame to node {node_id}, which does not exist")
 
     def _check_channel(self, channel: int) -> None:

@@ -89,6 +89,7 @@ class RunDirectory:
         path.parent.mkdir(exist_ok=True)
         path.touch(mode=0o600)  # It holds the mission key.
         document = {"format_version": _PLAN_FORMAT_VERSION, **msgspec.to_builtins(plan)}
+        del document["joined"]  # Those sorties have plans of their own.
         write_json(path, document)
 
     def _get_plan_path(self, sortie: int) -> Path:
@@ -151,6 +152,10 @@ class RunDirectory:
         paths = takewhile(Path.exists, map(self._get_plan_path, count(1)))
         later_plans = [read_versioned_json(p, MissionPlan, _PLAN_FORMAT_VERSION) for p in paths]
         return join_plans([plan, *later_plans])
+
+    def read_current_plan(self) -> MissionPlan:
+        """Return the plan that nodes fly now: that of the last logs, with the joined sorties."""
+        return self.read_plan().list_logged_sorties()[-1]
 
     def stamp_plan(self, plan: MissionPlan) -> None:
         """Record that each node of `plan` stamps a directory before it writes to it."""

@@ -141,7 +141,8 @@ class TabletMap:
 
     def select_layout(self, snapshot: Snapshot) -> MapLayout:
         """Return the layout with the shards and drones that `snapshot.status` refers to."""
-        return self.layout.select_sortie(snapshot.status.t if snapshot.status else snapshot.t)
+        status = snapshot.status
+        return self.layout.select_sortie(status.t if status else snapshot.t, status)
 
     def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
         tiles = list_source_tiles(self.grid, floor)

@@ -93,7 +93,12 @@ class _Auditor:
         self._plans = plan.list_logged_sorties()
         """Every `sortie` below is an index into these, and into `sortie_logs`."""
         self.sortie_logs = [read_replica_logs(directory, item) for item in self._plans]
-        self._drone_names = set(plan.list_names(plan.drone_ids))
+        self._first_sorties = {
+            name: sortie
+            for sortie, item in reversed(list(enumerate(self._plans)))
+            for name in item.list_names(item.drone_ids)
+        }
+        """By drone. On the hardware API, it runs before its launch."""
         submits = [submit for logs in self.sortie_logs for submit in logs.list_submits()]
         check_model_hashes(directory, self._model, {submit.model_hash for submit in submits})
         check_boots(directory, plan, history, (submit.delta_id for submit in submits))
@@ -146,13 +151,14 @@ class _Auditor:
     def _split_events(self, events: Iterable[HistoryEvent]) -> list[list[HistoryEvent]]:
         """A scout's events are of the logs that were open, and a tablet's of those of the epoch."""
         first_epochs = [plan.sortie.first_epoch for plan in self._plans]
-        starts_s = [-inf, *(plan.sortie.start_s for plan in self._plans[1:])]
+        starts_s = [plan.sortie.start_s for plan in self._plans]
         sortie_events: list[list[HistoryEvent]] = [[] for _ in first_epochs]
         for event in events:
             epoch = get_epoch(event.version) if isinstance(event, ReadEvent) else 0
-            is_drone = event.node in self._drone_names
-            count = bisect(starts_s, event.t) if is_drone else bisect(first_epochs, epoch)
-            sortie_events[count - 1].append(event)
+            sortie = bisect(first_epochs, epoch) - 1
+            if event.node in self._first_sorties:
+                sortie = max(self._first_sorties[event.node], bisect(starts_s, event.t) - 1)
+            sortie_events[sortie].append(event)
         return sortie_events
 
     def _create_audit(

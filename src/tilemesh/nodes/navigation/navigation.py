@@ -215,7 +215,9 @@ class Navigation:
                     has_awaited_launch=self._has_awaited_launch,
                     verification=self._verification,
                 )
-                self.navigator.closing_at = compute_closing_time(self._plan)
+                joined, _ = self._mesh_plan.locate_node(self._node_id)
+                last_plan = self._plan if joined and joined.replica_count else self._mesh_plan
+                self.navigator.closing_at = compute_closing_time(last_plan)
                 is_restart = now > self._plan.get_launch_time_s(self._node_id) + _ORDER_TIMEOUT_S
                 if (
                     state.phase is FlightPhase.LANDED

@@ -47,6 +47,7 @@ class FeedReceiver:
         self.is_lightly_loaded = False
         """New geometry leaves room for a slow transfer."""
         launch_s = len(plan.replica_ids) * plan.navigation.launch_interval_s
+        launch_s += max(0.0, plan.sortie.start_s - now)
         for shard, center in enumerate(context.placement.centers):
             if len(tiles := context.placement.get_tiles(shard)):
                 self.feeds[shard] = feed = ShardFeed(shard, tiles, views, transit)
@@ -111,10 +112,13 @@ class FeedReceiver:
                     self._blank_epochs[shard] = epoch
         return versions
 
-    def poll(self, now: float) -> None:
+    def poll(self, now: float, is_restoring: bool) -> None:
+        """`is_restoring` leaves the air time of colour to the deltas that the tablet sends."""
         context, feeds = self._context, self.feeds.values()
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
         credit = limit_credit(context, credit)
+        if is_restoring:
+            credit = credit._replace(accepts_refinements=False, has_permit=False)
         self.is_lightly_loaded = credit.accepts_refinements
         self.has_spare_air_time = credit.has_permit and credit.accepts_refinements
         context.mesh.set_announcement(now, Announcement(self.nonce, credit).encode())

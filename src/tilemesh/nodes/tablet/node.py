@@ -223,7 +223,7 @@ class Tablet(MeshNode):
         self._witness.poll(now)
         self._restorer.poll(now)
         self._reconciler.poll(now, self._feed.has_spare_air_time)
-        for shard in self._reconciler.pop_resumed_shards():
+        for shard in self._reconciler.pop_resumed_shards(now):
             self._feed.feeds[shard].request_deferred_views(now)
         if now >= self._status_s:
             self._store_status(now)
@@ -235,7 +235,7 @@ class Tablet(MeshNode):
             self._regions.mark_region(now, priority_tiles, self._verifies_floor)
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
-        self._feed.poll(now)
+        self._feed.poll(now, self._reconciler.is_restoring(now))
         self._archiver.record_withholding(now, self._list_withholding_shards(now))
         self._archiver.poll(now, self._feed.is_lightly_loaded, self._feed.has_spare_air_time)
 
@@ -406,6 +406,7 @@ class Tablet(MeshNode):
                 ),
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
+                sortie_number=self._layout.sortie_number,
                 flight_order=self._mesh.get_shared_value(),
                 people=list(self._people.candidates),
                 archive=self._archiver.get_status(self._reconciler.count_missing_tiles()),

@@ -6,6 +6,7 @@ state, or else fetches that, so that it can continue the next sortie. It also re
 a recovery has superseded. Nothing is stored about the progress: after a restart, it begins again.
 """
 
+import math
 import sqlite3
 from contextlib import suppress
 from itertools import islice
@@ -34,6 +35,8 @@ from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.wire import RestoreReply
 
 _MIN_TIMEOUT_S: Final = 4.0
+_RESUME_INTERVAL_S: Final = 30.0
+_STALL_TIMEOUT_S: Final = 20.0
 _TILES_PER_POLL: Final = 8
 """Each is replayed, which takes tens of milliseconds."""
 
@@ -63,13 +66,16 @@ class Reconciler:
         """The shard, the epoch that has superseded the log, and its end."""
         self._query_retries = RetrySchedule(RequestTimers(context.mesh, _MIN_TIMEOUT_S))
         self._miss_count = 0
+        self._built_origins: list[Origin] = []
+        """Of a checkpoint that this tablet has built. The first `poll` has the views for them."""
+        self._resumed_times: dict[int, float] = {}
+        """By shard."""
+        self._restored_at = -math.inf
         self.deferred_tiles: set[int] = set()
         with suppress(sqlite3.Error):
             if tiles and checkpoint.file.is_built(plan.sortie.checkpoint_digest):
                 for record in filter(None, map(checkpoint.file.read_tile, tiles)):
-                    self._queue_missing_deltas(record.origin)
-                    self._origins[record.origin.tile] = record.origin
-                    del self._unknown_tiles[record.origin.tile]
+                    self._built_origins.append(record.origin)
 
     @property
     def is_idle(self) -> bool:
@@ -93,11 +99,24 @@ class Reconciler:
             return None
         return coded.version < min_version
 
-    def pop_resumed_shards(self) -> set[int]:
-        """Return the shards whose leaders must send deferred views again."""
+    def is_restoring(self, now: float) -> bool:
+        """Return whether deltas are on their way, which colour and the archive must not delay."""
+        return bool(self._restorer.pending_counts) and now < self._restored_at + _STALL_TIMEOUT_S
+
+    def pop_resumed_shards(self, now: float) -> set[int]:
+        """Return the shards whose leaders must send deferred views again.
+
+        A leader sends all of them, so a shard with further pending tiles waits for an interval.
+        """
+        tile_shards = self._context.placement.tile_shards
         tiles = {tile for tile in self.deferred_tiles if not self._is_pending(tile)}
-        self.deferred_tiles -= tiles
-        return {self._context.placement.tile_shards[tile] for tile in tiles}
+        shards = {tile_shards[tile] for tile in tiles}
+        for shard in shards & {tile_shards[tile] for tile in self.deferred_tiles - tiles}:
+            if now < self._resumed_times.setdefault(shard, now) + _RESUME_INTERVAL_S:
+                shards.remove(shard)
+        self._resumed_times |= dict.fromkeys(shards, now)
+        self.deferred_tiles -= {tile for tile in tiles if tile_shards[tile] in shards}
+        return shards
 
     def handle_origins(self, now: float, message: OriginList) -> None:
         origins = {item.tile: item for item in message.origins if item.tile in self._unknown_tiles}
@@ -108,12 +127,18 @@ class Reconciler:
 
     def handle_reply(self, now: float, reply: RestoreReply) -> None:
         for tile, version in self._restorer.handle_reply(now, reply):
+            self._restored_at = now
             if not version:
                 self._min_versions.pop(tile, None)
             elif tile in self._min_versions:
                 self._min_versions[tile] = max(version, self._min_versions[tile])
 
     def poll(self, now: float, has_spare_air_time: bool) -> None:
+        with suppress(sqlite3.Error):
+            while self._built_origins:
+                self._queue_missing_deltas(origin := self._built_origins[-1])
+                self._origins[origin.tile] = self._built_origins.pop()
+                self._unknown_tiles.pop(origin.tile, None)
         is_late = now >= compute_half_time(self._context.plan)
         if has_spare_air_time or is_late:
             self._copier.poll(now)
@@ -141,19 +166,21 @@ class Reconciler:
 
     def _compare_tile(self, origin: Origin) -> None:
         tile, sortie = origin.tile, self._context.plan.sortie.number
-        own, digests = self._history.rebuild_tile(tile, sortie)
+        own = self._history.rebuild_tile(tile, sortie).checkpoint
         if own.origin == origin:
             self._checkpoint.add_tile(own)
         self._checkpoint.request_tiles([tile])
-        is_restorable, held = self._queue_missing_deltas(origin), self._views.get_name(tile)
-        if held and (_includes_view(origin, held) or (is_restorable and held.digest in digests)):
-            self._min_versions.setdefault(tile, 0)
+        self._queue_missing_deltas(origin)
 
-    def _queue_missing_deltas(self, origin: Origin) -> bool:
-        """Return whether the tile will then include all that this tablet has archived of it."""
-        deltas = self._history.list_missing_deltas(origin)
+    def _queue_missing_deltas(self, origin: Origin) -> None:
+        """A held view that the tile will then include needs no merge."""
+        tile, deltas = origin.tile, self._history.list_missing_deltas(origin)
         self._restorer.add_deltas(deltas or ())
-        return deltas is not None
+        held = self._views.get_name(tile)
+        if held and get_epoch(held.version) < self._context.plan.sortie.first_epoch:
+            is_restored = deltas is not None and self._history.has_view(tile, held)
+            if is_restored or _includes_view(origin, held):
+                self._min_versions.setdefault(tile, 0)
 
     def _queue_superseded_logs(self) -> None:
         sortie = self._context.plan.sortie

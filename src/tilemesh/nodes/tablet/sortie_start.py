@@ -1,10 +1,12 @@
 """Prepares a tablet's disk for a later sortie, while its node is not running."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import create_map_layout
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.messages import Quality, ViewId
 from tilemesh.protocol.mission import MissionPlan
@@ -12,6 +14,7 @@ from tilemesh.protocol.versions import replace_epoch
 from tilemesh.replication.checkpoint.history import RebuiltTile, SiteHistory
 from tilemesh.replication.checkpoint.records import compute_checkpoint_digest
 from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.witness import initialize_witness
 
 
@@ -21,8 +24,15 @@ def build_checkpoint(disk: Disk, plan: MissionPlan) -> list[RebuiltTile]:
     return [history.rebuild_tile(tile, plan.sortie.number) for tile in range(plan.grid.tile_count)]
 
 
+def has_views(disk: Disk) -> bool:
+    """The feed may have brought a map that the archives lack."""
+    with suppress(*DATABASE_ERRORS):
+        return TabletStore(disk.database).read_last_sequence() > 0
+    return False
+
+
 def prepare_tablet(
-    disk: Disk, tablet_id: int, plan: MissionPlan, tiles: Sequence[RebuiltTile]
+    disk: Disk, tablet_id: int, plan: MissionPlan, tiles: Sequence[RebuiltTile], now: float
 ) -> None:
     """If `tiles` are the sortie's checkpoint, store it with its views, which saves their feed.
 
@@ -40,6 +50,6 @@ def prepare_tablet(
         if state and writer.is_loaded and (held is None or held.digest in digests):
             data = model.encode_view(model.build_view(state, Quality.FULL))
             view_id = ViewId(version, state.digest, Quality.FULL)
-            writer.append_view(sortie.start_s, tile, view_id, data)
+            writer.append_view(now, tile, view_id, data)
     writer.sync()
     file.mark_as_built(sortie.checkpoint_digest)

@@ -87,9 +87,13 @@ class MapLayout(msgspec.Struct, frozen=True):
         """When the last of its drones' sorties launched."""
         return max((self.sortie_start_s, *(launch_s for _, launch_s in self.joined_sorties)))
 
-    def select_sortie(self, t: float) -> "MapLayout":
-        layouts = self, *reversed(self.earlier_sorties)
-        return next((layout for layout in layouts if layout.valid_from_s <= t), self)
+    def select_sortie(self, t: float, status: "SwarmStatus | None" = None) -> "MapLayout":
+        """A tablet may get a plan before its launch, so `status` names the sortie that it is of."""
+        layouts = [self, *reversed(self.earlier_sorties)]
+        if status:
+            layouts = [item for item in layouts if item.sortie_number == status.sortie_number]
+        default = layouts[-1] if layouts else self
+        return next((layout for layout in layouts if layout.valid_from_s <= t), default)
 
     def add_earlier_sorties(self, stored: "MapLayout") -> "MapLayout":
         layouts = *stored.earlier_sorties, msgspec.structs.replace(stored, earlier_sorties=())
@@ -214,10 +218,12 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     flight_order: bytes = b""
     """The code of the latest `IssuedOrder` that the tablet has heard or sent."""
     people: list[PersonCandidate] = []
+    sortie_number: int = 0
+    """Of the logs, to whose shards and drones it refers."""
 
     def enter_sortie(self, layout: MapLayout, shard_count: int) -> "SwarmStatus":
         """Of an earlier sortie's status, keep only what is about the map."""
-        if self.t >= layout.sortie_start_s:
+        if self.sortie_number == layout.sortie_number:
             return self
         return SwarmStatus(
             self.t,
@@ -228,6 +234,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
             changed_cells=self.changed_cells,
             tile_times=self.tile_times,
             people=self.people,
+            sortie_number=layout.sortie_number,
         )
 
 

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.hardware import FileOpener
-from tilemesh.protocol.messages import DeltaId, Restored, Submit
+from tilemesh.protocol.messages import DeltaId, Restored, Submit, ViewId
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.messages import LogPosition, Segment
@@ -128,6 +128,18 @@ class SiteHistory:
                     deltas.append(step.replay.attach_base(step.submit))
                     included_ids.add(delta_id)
         return deltas
+
+    def has_view(self, tile: int, view: ViewId) -> bool:
+        """Return whether an earlier sortie's archived log produces the state of `view`."""
+        for sortie in reversed(range(self._plan.sortie.number)):
+            for log in self._get_logs(sortie, tile):
+                if get_epoch(view.version) in log.epochs and (
+                    start := self._read_start(sortie, tile)
+                ):
+                    steps = self._replay_log(log, start)
+                    if view.digest in (start.origin.digest, *(s.state.digest for s in steps)):
+                        return True
+        return False
 
     def list_log_deltas(self, shard: int, end: LogPosition) -> list[Restored] | None:
         """Return what the present sortie's log applied up to `end`; None without its start."""

@@ -5,7 +5,9 @@ import sqlite3
 import stat
 import statistics
 import tempfile
+from collections import defaultdict
 from collections.abc import Callable, Sequence
+from functools import reduce
 from operator import attrgetter
 from pathlib import Path
 from typing import Final
@@ -30,6 +32,7 @@ from tilemesh.runtime.node_files import check_marker_file
 from tilemesh.runtime.records import OutageRecord, RunRecord, describe_outages
 from tilemesh.runtime.reported_poses import write_reported_trajectory
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.sorties import join_records
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.motion.drone import Capture, FlightRecord
 
@@ -63,15 +66,16 @@ def collect_run(
     without those additions.
     """
     sources = [RunDirectory(path) for path in source_paths]
-    plan, scenario = sources[0].read_plan(), sources[0].read_scenario()
+    latest = max(sources, key=lambda source: len(source.read_plan().list_sorties()))
+    plan, scenario = latest.read_plan(), latest.read_scenario()
     for source in sources:
         if (other := source.read_plan()).key == plan.key and other.launch_id != plan.launch_id:
             raise ScenarioError(
-                f"{source.path} and {sources[0].path} are from different launches; omit the "
+                f"{source.path} and {latest.path} are from different launches; omit the "
                 "directories of nodes that did not join"
             )
-        if other != plan:
-            raise ScenarioError(f"{source.path} and {sources[0].path} are from different plans")
+        if any(a != b for a, b in zip(other.list_sorties(), plan.list_sorties(), strict=False)):
+            raise ScenarioError(f"{source.path} and {latest.path} are from different plans")
         check_marker_file(source, plan)
     results = read_host_results(sources)
     output, record = RunDirectory(output_directory), None
@@ -80,7 +84,9 @@ def collect_run(
         output.path.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=output.path, prefix=".collect-") as staging_path:
             staging = RunDirectory(staging_path)
-            staging.create(scenario, plan)
+            staging.create(scenario, plan.list_sorties()[0])
+            for later_plan in plan.list_sorties()[1:]:
+                staging.write_plan(later_plan)
             for name in plan.list_names(plan.node_ids):
                 _collect_node(name, sources, staging)
             for name in plan.list_names(plan.tablet_ids):
@@ -132,9 +138,11 @@ def _create_record(
         raise ScenarioError("no source has a record of any node: the mission has not been flown")
     scenario = directory.read_scenario()
     last_s = min(max(last_times_s, default=0.0), scenario.duration_s + scenario.drain_s)
-    record = _merge_results(results, last_s)
+    record = reduce(join_records, (_merge_results(r, last_s) for r in _split_results(results)))
     violations = []
     start_times_s = {get_tablet_name(n): t.start_s for n, t in enumerate(scenario.all_tablets)}
+    for item in plan.list_sorties():
+        start_times_s |= dict.fromkeys(item.list_names(item.drone_ids), item.sortie.launch_s)
     outages: list[OutageRecord] = []
     for name, boots in node_boots.items():
         final_records = directory.read_final_telemetry(name)
@@ -157,6 +165,15 @@ def _create_record(
         violations=tuple(violations),
         outages=tuple(outages),
     )
+
+
+def _split_results(results: dict[str, list[RunRecord]]) -> list[dict[str, list[RunRecord]]]:
+    """Return those of each sortie that has any, in order."""
+    sorties = defaultdict[int, dict[str, list[RunRecord]]](dict)
+    for name, starts in results.items():
+        _, separator, number = name.rpartition("-sortie-")
+        sorties[int(number) if separator and number.isdecimal() else 0][name] = starts
+    return [sorties[number] for number in sorted(sorties)] or [{}]
 
 
 def _merge_results(results: dict[str, list[RunRecord]], last_s: float) -> RunRecord:

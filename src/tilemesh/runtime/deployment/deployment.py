@@ -50,7 +50,10 @@ def plan_deployment(
 ) -> NodeConfig:
     """Write a run directory with initialized disks and configs; return host 0's config."""
     if world.scenario.sorties:
-        raise ScenarioError("sorties work only with `run` and `simulate`; a plan has one launch")
+        raise ScenarioError(
+            "a plan has only the first launch; remove `sorties`, and prepare each later one with "
+            "`tilemesh sortie` when it is due"
+        )
     plan = world.create_mission_plan(secrets.token_bytes(32))
     plan = msgspec.structs.replace(plan, model_hash=SceneModel(plan.merge_rule).model_hash)
     node_hosts = tuple(assign_hosts(plan, len(hosts)))
@@ -66,28 +69,36 @@ def plan_deployment(
             )
     mission.create_directory()
     mission.directory.stamp_plan(plan)
-    groups = {
-        f"host-{index}": tuple(n for n in mission.node_ids if node_hosts[n] == index)
-        for index in range(len(hosts))
-    }
     config = NodeConfig(
-        node_ids=groups["host-0"],
+        node_ids=tuple(n for n in mission.node_ids if node_hosts[n] == 0),
         key=plan.key,
         start_unix_s=time.time() + start_in_s,
         speed=options.speed or 1.0,
-        flight_checksum_m=_compute_flight_checksum(world),
+        flight_checksum_m=compute_flight_checksum(world),
         building_digest=world.building.compute_digest(),
         hosts=tuple(hosts),
         node_hosts=node_hosts,
     )
-    groups |= {name: (node_id,) for node_id, name in enumerate(mission.names)}
-    config_directory = mission.directory.path / "configs"
+    write_configs(mission.directory, plan, config)
+    return config
+
+
+def write_configs(directory: RunDirectory, plan: MissionPlan, config: NodeConfig) -> None:
+    """Write `config` for each host and each node of `plan`. Delete those of earlier sorties."""
+    groups = {
+        f"host-{index}": tuple(n for n in plan.node_ids if config.node_hosts[n] == index)
+        for index in range(len(config.hosts))
+    }
+    groups |= {plan.get_node_name(node_id): (node_id,) for node_id in plan.node_ids}
+    config_directory = directory.path / "configs"
     config_directory.mkdir(mode=0o700, exist_ok=True)  # Configs hold the mission key.
     for name, node_ids in groups.items():
         write_private_json(
             config_directory / f"{name}.json", msgspec.structs.replace(config, node_ids=node_ids)
         )
-    return config
+    for path in config_directory.glob("*.json"):
+        if path.stem not in groups:
+            path.unlink()
 
 
 def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
@@ -110,7 +121,9 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
 def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) -> RunRecord:
     """Run the nodes of the config at `path` until the mission ends, from their present disks."""
     config, directory = read_config(path)
-    plan = msgspec.structs.replace(directory.read_plan(), duration_s=world.scenario.duration_s)
+    plan = directory.read_current_plan()
+    plan = msgspec.structs.replace(plan, duration_s=world.scenario.duration_s)
+    world = world.select_sortie(number := plan.sortie.number)
     if directory.read_plan_version() == 1:
         raise ScenarioError(f"{directory.path} was planned by the first release; plan it again")
     if plan.launch_id != PLANNED_LAUNCH_ID:
@@ -120,13 +133,14 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
             f"{world.scenario.building.path} differs from the file that {directory.path} was "
             "planned with"
         )
-    flight_error_m = abs(_compute_flight_checksum(world) - config.flight_checksum_m)
+    flight_error_m = abs(compute_flight_checksum(world) - config.flight_checksum_m)
     rebuilt = msgspec.structs.replace(
         world.create_mission_plan(plan.key),
         node_hosts=plan.node_hosts,
         model_hash=plan.model_hash,
         has_floor_shards=plan.has_floor_shards,
         search_maximum=plan.search_maximum,
+        sortie=plan.sortie,
     )
     if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(
@@ -153,10 +167,11 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         closing(AddressBook(addresses[:lowest_id])) as lower_addresses,
     ):
         peers = Peers(config.start_unix_s, listener, lower_addresses, leader_loads)
-        return run_nodes(mission, sockets, peers, directory.path / "results" / f"{path.stem}.json")
+        name = f"{path.stem}-sortie-{number}" if number else path.stem
+        return run_nodes(mission, sockets, peers, directory.path / "results" / f"{name}.json")
 
 
-def _compute_flight_checksum(world: World) -> float:
+def compute_flight_checksum(world: World) -> float:
     """Return the sum of all nodes' coordinates at every tenth second."""
     times = range(0, int(world.scenario.duration_s) + 1, 10)
     return float(sum(world.flight_plan.get_positions(t).sum() for t in times))

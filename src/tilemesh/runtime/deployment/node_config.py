@@ -33,7 +33,7 @@ def load_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     """Return a config and the run directory that contains it, once they prove to match."""
     config = read_versioned_json(path, NodeConfig, FORMAT_VERSION)
     directory = RunDirectory(path.resolve().parent.parent)
-    plan = directory.read_plan()
+    plan = directory.read_current_plan()
     if config.key != plan.key:
         raise ScenarioError(f"{path} and {directory.path}/plan.json are from different plans")
     node_ids, host_indices = plan.node_ids, range(len(config.hosts))

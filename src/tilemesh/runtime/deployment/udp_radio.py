@@ -34,7 +34,7 @@ class UdpRadio:
         if len(config.node_ids) != 1:
             raise ScenarioError(f"{config_path} lists several nodes; expected one node's config")
         (self.node_id,) = config.node_ids
-        plan, scenario = directory.read_plan(), directory.read_scenario()
+        plan, scenario = directory.read_current_plan(), directory.read_scenario()
         self._plan, self._position = plan, plan.entrance
         self._interval_s = scenario.radio.host_interval_ms / 1000
         self._exchanged_s = -math.inf

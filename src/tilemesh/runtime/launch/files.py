@@ -7,6 +7,7 @@ to `launches/ID/`, which is a run directory. Nothing is deleted.
 import itertools
 import logging
 import sqlite3
+import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -83,11 +84,11 @@ class LaunchFiles:
             record = replace(record, replaced_launch_id=self.get_plan().launch_id)
         try:
             if record.replaced_launch_id is not None:
-                self._write_record(record)
+                self.write_record(record)
                 self._move_files(record.replaced_launch_id)
                 self._create_disk(is_empty=record.may_have_lost_disk)
             if record.replaced_launch_id is not None or previous is None:
-                self._write_record(replace(record, replaced_launch_id=None))
+                self.write_record(replace(record, replaced_launch_id=None))
             if launch and self._directory.read_plan().launch_id != launch.launch_id:
                 self._directory.write_plan(self.get_plan())
         except (OSError, sqlite3.Error) as error:
@@ -96,9 +97,19 @@ class LaunchFiles:
     def save_time(self, record: LaunchRecord) -> None:
         """A failing disk only leaves an earlier lower bound."""
         with suppress(OSError):
-            self._write_record(record)
+            self.write_record(record)
 
-    def _write_record(self, record: LaunchRecord) -> None:
+    def estimate_time(self) -> float:
+        """Return a stopped node's mission time, by the system clock's time since its record."""
+        assert self.record is not None
+        return self.record.mission_s + max(0.0, time.time() - self._path.stat().st_mtime)
+
+    def advance_time(self) -> None:
+        """Let the next boot continue from `estimate_time`, even if its driver's clock is reset."""
+        assert self.record is not None
+        self.write_record(replace(self.record, mission_s=self.estimate_time()))
+
+    def write_record(self, record: LaunchRecord) -> None:
         if not self._path.parent.exists():
             self._path.parent.mkdir(exist_ok=True)
             sync_path(self._directory.path)
@@ -124,7 +135,8 @@ class LaunchFiles:
         archive = next(a for a in archives if not any(map(Path.exists, self._list_paths(a))))
         archive.path.mkdir(exist_ok=True)
         write_json(archive.path / "scenario.json", self._directory.read_scenario())
-        archive.write_plan(replace(self._plan, launch_id=launch_id))
+        for plan in self._directory.read_plan().list_sorties():
+            archive.write_plan(replace(plan, launch_id=launch_id))
         paths = zip(self._list_paths(self._directory), self._list_paths(archive), strict=True)
         for source, destination in paths:
             if source.exists():

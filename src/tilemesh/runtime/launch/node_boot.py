@@ -51,7 +51,8 @@ class NodeBoot(NodeLoop):
             end_s = plan.duration_s or 0.0
             sensor = CheckedSensor(devices.sensor, readings, platform, self._poses, end_s)
         radio = replace(directory.read_scenario().radio, duplicate=0.0, reorder=0.0)
-        port = RadioPort(plan, radio, seed, QUEUE_FRAMES - 1)  # One slot is for a launch beacon.
+        # One slot is for a launch beacon.
+        port = RadioPort(plan, radio, seed, QUEUE_FRAMES - 1, plan.id_limit)
         super().__init__(directory, plan, node_id, create_node, platform, sensor, port, disk, True)
         self.sensor_s = 0.0
         self._get_radio_counters = getattr(devices.radio, "get_counters", dict)

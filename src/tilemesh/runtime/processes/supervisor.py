@@ -202,8 +202,9 @@ class Supervisor:
         self._exchange.collect_reports(math.inf, self._should_stop)
         if self._shared_air is None:
             self._clock.postpone(self._clock.get_lag(self._now))
-        while (lag_s := self._clock.get_lag(0.0)) < 0 and not self._should_stop():
-            self._exchange.advance_air(0.0)  # The hosts find each other meanwhile.
+        start_s = self._mission.start_s
+        while (lag_s := self._clock.get_lag(start_s)) < 0 and not self._should_stop():
+            self._exchange.advance_air(start_s)  # The hosts find each other meanwhile.
             time.sleep(min(-lag_s, self._mission.host_interval_s))
         if self._shared_air is not None:
             self._skip_to_clock()

@@ -49,13 +49,13 @@ def _read_order(tablet_map: TabletMap, snapshot: Snapshot, is_present: bool) -> 
     """The node's status has another tablet's order before the register does."""
     heard = decode_order(snapshot.status.flight_order) if snapshot.status else NO_ORDER
     order = max(heard, tablet_map.annotations.read_flight_order() if is_present else NO_ORDER)
-    return order.select_sortie(tablet_map.layout.select_sortie(snapshot.t).sortie_launch_s)
+    return order.select_sortie(tablet_map.select_layout(snapshot).sortie_launch_s)
 
 
 def _measure_progress(
     tablet_map: TabletMap, snapshot: Snapshot, issued: IssuedOrder
 ) -> OrderProgress:
-    layout = tablet_map.layout.select_sortie(snapshot.t)
+    layout = tablet_map.select_layout(snapshot)
     reports = snapshot.status.positions if snapshot.status else []
     confirmed = {r.name for r in reports if r.order is issued.order and r.t >= issued.issued_at}
     flying = [r for r in reports if decode_flight_report(r.flight_code or 0).is_flying]

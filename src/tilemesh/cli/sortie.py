@@ -1,0 +1,96 @@
+"""`tilemesh sortie`: a later sortie of a planned mission."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.schema import MAX_DRONE_COUNT, SortieSection
+
+
+def add_sortie(
+    path: Annotated[
+        Path, typer.Argument(metavar="DIR", help="The planned directory of a stopped tablet.")
+    ],
+    output_path: Annotated[
+        Path | None,
+        typer.Option("--output", metavar="DIR", help="A new directory, for the sortie's drones."),
+    ] = None,
+    drone_count: Annotated[
+        int | None,
+        typer.Option("--drones", min=1, max=MAX_DRONE_COUNT, help="Default: as the first sortie."),
+    ] = None,
+    replica_count: Annotated[
+        int | None, typer.Option("--replicas", min=0, help="Default: a fifth of the drones.")
+    ] = None,
+    entrance: Annotated[int, typer.Option(min=0, help="Where the drones launch.")] = 0,
+    start_in_s: Annotated[
+        int, typer.Option("--start-in", min=0, help="Seconds until launch, to copy and start in.")
+    ] = 120,
+    hosts_path: Annotated[
+        Path | None,
+        typer.Option("--hosts", metavar="FILE", help="As for `plan`. Default: the same hosts."),
+    ] = None,
+    number: Annotated[
+        int | None,
+        typer.Option(min=1, help="The sortie's number, from 1. Required with several tablets."),
+    ] = None,
+    allows_blank: Annotated[
+        bool, typer.Option("--no-map", help="No tablet has a map, so the scouts match none.")
+    ] = False,
+    source_path: Annotated[
+        Path | None,
+        typer.Option("--from", metavar="DIR", help="Adopt a sortie that another tablet prepared."),
+    ] = None,
+) -> None:
+    """Prepare the next sortie from a tablet's map, or add drones to the one that is flying."""
+    from tilemesh.evaluation.earlier_recordings import build_stored_world
+    from tilemesh.runtime.deployment.hosts_file import read_hosts
+    from tilemesh.runtime.deployment.later_sortie import SiteDirectory
+    from tilemesh.runtime.deployment.node_config import list_addresses
+    from tilemesh.runtime.run_directory import RunDirectory
+
+    if (output_path is None) == (source_path is None):
+        raise ScenarioError("pass either --output, to prepare a sortie, or --from, to adopt one")
+    site = SiteDirectory(path)
+    if source_path is not None:
+        site.adopt_sorties(RunDirectory(source_path))
+        typer.echo(f"{path} has the sorties of {source_path}. Start its nodes again.")
+        return
+    assert output_path is not None
+    _check_number(number, site.sortie_count, len(site.plan.tablet_ids), path)
+    drone_count = drone_count or site.directory.read_scenario().swarm.drones
+    node_count = drone_count + len(site.plan.tablet_ids)
+    hosts = read_hosts(hosts_path, node_count) if hosts_path else None
+    section = SortieSection(0, drone_count, entrance, replica_count)
+    scenario = site.extend_scenario(section, start_in_s)
+    world = build_stored_world(scenario, site.directory.read_plan(), True)
+    sortie = site.prepare_sortie(world, hosts, RunDirectory(output_path), allows_blank)
+    plan, addresses = sortie.plan, list_addresses(sortie.config)
+    remaining_s = (sortie.launch_s - site.read_time()) / sortie.config.speed
+    typer.echo(f"Sortie {sortie.number} launches at mission time {sortie.launch_s:.0f} s.")
+    if plan.sortie.number < sortie.number:
+        typer.echo(f"It joins sortie {plan.sortie.number}, and needs that one's replicas.")
+    typer.echo(
+        f"Within {remaining_s:.0f} s: start this tablet again, and copy {output_path} to each new "
+        "drone and start it. On every other tablet or host, stop its nodes, run "
+        f"`tilemesh sortie DIR --from {output_path}`, and start them again."
+    )
+    for node_id in sortie.drone_ids:
+        address, port = addresses[node_id]
+        typer.echo(f"  {plan.get_node_name(node_id)}: UDP {address}:{port}")
+
+
+def _check_number(number: int | None, sortie_count: int, tablet_count: int, path: Path) -> None:
+    """Two tablets that each prepared a sortie of one number would use the same versions."""
+    if number is None and tablet_count > 1:
+        raise ScenarioError(
+            f"another tablet may have prepared a sortie that {path} lacks, so state this one's "
+            "--number: 1 for the first after the planned launch"
+        )
+    if number not in (None, sortie_count):
+        raise ScenarioError(
+            f"--number is {number}, but the next sortie of {path} is {sortie_count}. Adopt those "
+            "that other tablets have prepared with --from"
+        )
