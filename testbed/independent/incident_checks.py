@@ -15,6 +15,12 @@ def find_sortie_number(observations, version):
     return sum(sortie.first_epoch <= get_epoch(version) for sortie in observations.sorties) - 1
 
 
+def find_open_sortie(observations, t=math.inf):
+    """Return the number of the last sortie whose own logs have begun by `t`."""
+    sorties = enumerate(observations.sorties)
+    return max(n for n, s in sorties if s.has_logs and s.start_s - CLOCK_TOLERANCE_S <= t)
+
+
 def list_logged_digests(observations):
     """Return (tile, version, digest) of each log entry, and of each checkpoint's mapped tiles."""
     return [(entry["tile"], entry["version"], entry["digest"]) for entry in observations.log] + [
@@ -40,7 +46,7 @@ def list_longest_logs(observations):
 
 def list_included_deltas(observations, logs, tile):
     """Return the deltas in the last sortie's state of `tile`, by following its checkpoints."""
-    deltas, number, max_count = [], len(observations.sorties) - 1, math.inf
+    deltas, number, max_count = [], find_open_sortie(observations), math.inf
     while True:
         entries = logs.get((tile, number), ())
         deltas += [e["delta"] for e in entries if get_delta_count(e["version"]) <= max_count]
@@ -106,11 +112,12 @@ def check_last_sortie_has_each_delta_once(observations):
 
 
 def check_every_sortie_writes(observations):
-    """A sortie's acknowledgements name its own epochs, and it has at least one."""
+    """Acknowledgements name the one sortie whose logs are open. Each sortie's scouts get some."""
     numbers = set()
     for ack in observations.select_events("ack"):
-        starts_s = (sortie.start_s - CLOCK_TOLERANCE_S for sortie in observations.sorties)
-        numbers.add(number := sum(start_s <= ack["t"] for start_s in starts_s) - 1)
+        drone_number = int(ack["node"].rpartition("-")[2])
+        numbers.add(sum(s.drone_offset < drone_number for s in observations.sorties) - 1)
+        numbers.add(number := find_open_sortie(observations, ack["t"]))
         if find_sortie_number(observations, ack["version"]) != number:
             yield f"{ack} names a version of another sortie than {number}"
     for number in sorted({*range(len(observations.sorties))} - numbers):
@@ -119,7 +126,7 @@ def check_every_sortie_writes(observations):
 
 def check_tablets_archive_last_sortie(observations):
     """A tablet that no fault has hit since the last launch has archived all of that sortie."""
-    start_s = observations.sorties[-1].start_s
+    start_s = observations.sorties[find_open_sortie(observations)].start_s
     failed = {
         node
         for fault in observations.run["faults"]

@@ -78,6 +78,31 @@ def create_scenario(seed):
     }
 
 
+def create_overlapping_scenario(seed):
+    """Sortie 1 only joins sortie 0. Sortie 2 joins it too, and has its own logs by 265 s."""
+    rng, scenario = random.Random(f"overlap {seed}"), create_scenario(seed)
+    tablet_count, replica_count = len(scenario["tablets"]) + 1, rng.choice((4, 5, 6))
+    sorties = [
+        {"at_s": rng.randrange(10, 40), "drones": rng.choice((2, 3)), "replicas": 0},
+        {"at_s": rng.randrange(160, 200), "drones": replica_count + 3, "replicas": replica_count},
+    ]
+    errors = rng.choice(({}, {"placement_error_m": 0.5, "placement_error_deg": 5}))
+    first_number, last_number = rng.randrange(tablet_count), rng.randrange(tablet_count)
+    faults = [
+        fault
+        for start_s, number in ((0, first_number), (100, first_number), (265, last_number))
+        for fault in create_flight_faults(rng, start_s, number)
+    ]
+    return scenario | {
+        "name": f"overlap-{seed}",
+        "duration_s": 420,
+        "swarm": scenario["swarm"] | {"radio_time_s": 2 * RADIO_TIME_S},
+        "sensor": {"width": 32, "height": 24, "rate_hz": 1},
+        "sorties": [sortie | errors | {"entrance": rng.randrange(2)} for sortie in sorties],
+        "faults": faults,
+    }
+
+
 def format_toml(value):
     """Return a scenario's lines. JSON and TOML agree on scalars."""
     return "".join(f"{key} = {_format_value(item)}\n" for key, item in value.items())

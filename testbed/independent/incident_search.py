@@ -1,6 +1,7 @@
 """Fly random incidents through the command line, and check each against promises.md.
 
-    python -m testbed.independent.incident_search FIRST_SEED SEED_COUNT [--mode run] [--output DIR]
+    python -m testbed.independent.incident_search FIRST_SEED SEED_COUNT [--mode run] [--overlap]
+        [--output DIR]
 
 It exits with 1 if any check fails. Each seed's scenario and run stay in the output directory.
 """
@@ -12,17 +13,21 @@ import tempfile
 from pathlib import Path
 
 from testbed.independent import check
-from testbed.independent.incident_scenarios import create_scenario, format_toml
+from testbed.independent.incident_scenarios import (
+    create_overlapping_scenario,
+    create_scenario,
+    format_toml,
+)
 from testbed.independent.observations import TILEMESH_EXECUTABLE
 
 _MODE_OPTIONS = {"simulate": [], "run": ["--no-viewer", "--speed", "10"]}
 
 
-def check_seed(seed, mode, output_directory):
+def check_seed(seed, mode, output_directory, create_keys):
     """Return the checker's exit code."""
     run_directory = output_directory / f"{mode}-{seed}"
     scenario_path = run_directory.with_suffix(".toml")
-    scenario_path.write_text(format_toml(create_scenario(seed)))
+    scenario_path.write_text(format_toml(create_keys(seed)))
     arguments = [mode, scenario_path, "--output", run_directory, *_MODE_OPTIONS[mode]]
     result = subprocess.run([TILEMESH_EXECUTABLE, *arguments], capture_output=True, text=True)
     print(f"Seed {seed}: {run_directory}", flush=True)
@@ -37,12 +42,14 @@ def main():
     parser.add_argument("first_seed", type=int)
     parser.add_argument("seed_count", type=int)
     parser.add_argument("--mode", choices=_MODE_OPTIONS, default="simulate")
+    parser.add_argument("--overlap", action="store_true", help="Launch while others still fly.")
     parser.add_argument("--output", type=Path)
     options = parser.parse_args()
     output_directory = options.output or Path(tempfile.mkdtemp(prefix="tilemesh-incidents-"))
     output_directory.mkdir(parents=True, exist_ok=True)
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
-    failed_seeds = [seed for seed in seeds if check_seed(seed, options.mode, output_directory)]
+    create_keys = create_overlapping_scenario if options.overlap else create_scenario
+    failed_seeds = [s for s in seeds if check_seed(s, options.mode, output_directory, create_keys)]
     print(f"Failed seeds: {failed_seeds}")
     return int(bool(failed_seeds))
 

@@ -28,6 +28,10 @@ class Sortie(NamedTuple):
     first_epoch: int
     origins: dict[int, set[Origin]]
     """By tile, from every disk that has its record. Version 0 stands for an unmapped tile."""
+    has_logs: bool = True
+    """False if its scouts have only written to the logs of earlier sorties."""
+    drone_offset: int = 0
+    """The numbers in its drones' names follow this one."""
 
 
 def read_origins(path, identity):
@@ -54,5 +58,6 @@ def read_sorties(run_directory, history):
         for file_path in run_directory.glob(f"nodes/*/node.checkpoint-{len(sorties)}"):
             for tile, origin in read_origins(file_path, f"{mission_id} {len(sorties)}"):
                 origins[tile].add(origin)
-        sorties.append(Sortie(plan["start_s"], plan["first_epoch"], dict(origins)))
+        keys = {key: plan[key] for key in Sortie._fields if key != "origins"}
+        sorties.append(Sortie(origins=dict(origins), **keys))
     return sorties

@@ -53,7 +53,8 @@ class Incident(Example):
 
     def create_observations(self):
         observations = super().create_observations()
-        observations.sorties = [Sortie(0, 0, {}), Sortie(1000, FIRST_EPOCH, {TILE: self.origins})]
+        later = Sortie(1000, FIRST_EPOCH, {TILE: self.origins}, drone_offset=100)
+        observations.sorties = [Sortie(0, 0, {}), later]
         observations.tablet_names, observations.stored_log = TABLETS, []
         return observations
 
