@@ -1,6 +1,7 @@
 """The UDP radio between nodes on loopback."""
 
 import random
+import select
 import socket
 import time
 from contextlib import ExitStack
@@ -14,9 +15,11 @@ from tilemesh.adapters.clock import UptimeClock
 from tilemesh.adapters.config import RadioConfig
 from tilemesh.adapters.direct_radio import DatagramLink, DirectRadio
 from tilemesh.adapters.errors import DeviceError
+from tilemesh.protocol.frame_radio import BROADCAST, Transmission
 from tilemesh.protocol.mission import FRAME_OVERHEAD_BYTES
 from tilemesh.protocol.radio import EVERY_NODE, Reception, ResetPeer, Send, SendOutcome, SendReport
 from tilemesh.runtime.deployment.node_config import load_config
+from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, LaunchBeacon, encode_beacon
 
 # ruff: noqa: F811
 
@@ -124,3 +127,21 @@ def test_port_in_use_is_named(directory, stack):
     Endpoint(directory, 1, stack)
     with pytest.raises(DeviceError, match=r"radio: cannot bind UDP 127\."):
         Endpoint(directory, 1, stack)
+
+
+@pytest.mark.parametrize("has_key", [True, False])
+def test_a_drone_that_joins_is_reached_after_its_launch_beacon(directory, stack, has_key):
+    plan, air = directory.read_plan(), directory.read_scenario().radio
+    plan = replace(plan, navigation=replace(plan.navigation, mode="explore"))
+    config, _ = load_config(directory.path / "configs" / "replica-001.json")
+    link = DatagramLink(RadioConfig("udp"), config, air, lambda: (0, 0, 0), stack, plan)
+    drone = stack.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+    drone.bind((link.address[0], 0))
+    beacon = LaunchBeacon(joined_id := len(plan.node_ids), BeaconKind.REQUEST, PLANNED_LAUNCH, 0.0)
+    frame = encode_beacon(plan if has_key else replace(plan, key=b"other"), beacon)
+    drone.sendto(bytes(12) + frame, link.address)
+    assert link.receive_frame(5).frame == frame
+    for recipients in BROADCAST, (joined_id,):
+        link.send_frame(Transmission(recipients, b"frame", (), 0))
+        assert bool(select.select([drone], [], [], 0.2 + 5 * has_key)[0]) == has_key
+        assert not has_key or drone.recv(100).endswith(b"frame")

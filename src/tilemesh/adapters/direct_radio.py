@@ -26,6 +26,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import RadioCommand, RadioEvent
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.node_config import NodeConfig, list_addresses
+from tilemesh.runtime.launch.beacons import decode_beacon
 from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.software_transceiver import SoftwareTransceiver
 from tilemesh.scenario.schema import RadioSection
@@ -46,8 +47,10 @@ class DatagramLink:
         air: RadioSection,
         get_position: Callable[[], Vector],
         stack: ExitStack,
+        plan: MissionPlan | None = None,
     ) -> None:
-        """`stack` closes the sockets."""
+        """`stack` closes the sockets. With `plan`, it also reaches drones that join in flight."""
+        self._plan, self._joined_addresses = plan, dict[int, Address]()
         (self._node_id,) = node_config.node_ids
         self._get_position = get_position
         self._loss = air.loss if config.emulates_air else 0.0
@@ -73,7 +76,9 @@ class DatagramLink:
         book, node_ids = self._address_book, list(transmission.recipients)
         if transmission.recipients == BROADCAST:
             node_ids = [n for n in range(len(book.addresses)) if n != self._node_id]
+            node_ids += self._joined_addresses
         addresses = [book.get_ip_address(n) for n in node_ids if n < len(book.addresses)]
+        addresses += map(self._joined_addresses.get, node_ids)
         if transmission.recipients == BROADCAST and self._broadcast_address:
             addresses = [self._broadcast_address]
         datagram = _POSITION.pack(*self._get_position()) + transmission.frame
@@ -95,8 +100,16 @@ class DatagramLink:
             if len(datagram) > _POSITION.size and not is_own and random.random() >= self._loss:
                 distance_m = math.dist(_POSITION.unpack_from(datagram), self._get_position())
                 if distance_m <= self._range_m:
-                    return ReceivedFrame(datagram[_POSITION.size :], distance_m)
+                    self._record_address(frame := datagram[_POSITION.size :], source)
+                    return ReceivedFrame(frame, distance_m)
         return None
+
+    def _record_address(self, frame: bytes, source: Address) -> None:
+        """A launch beacon is authenticated, and every node sends one when it starts."""
+        plan, first_id = self._plan, len(self._address_book.addresses)
+        beacon = decode_beacon(plan, frame) if plan else None
+        if plan and beacon and first_id <= beacon.sender < plan.id_limit:
+            self._joined_addresses[beacon.sender] = source
 
 
 def _bind_socket(address: Address, is_shared: bool) -> socket.socket:

@@ -13,6 +13,7 @@ from tilemesh.adapters.direct_radio import DatagramLink, DirectRadio
 from tilemesh.adapters.local_frame import LocalFrame
 from tilemesh.adapters.supervised_sensor import SupervisedSensor
 from tilemesh.hardware import Devices, Endpoint, FlightPhase, run_node
+from tilemesh.protocol.joined_plan import select_team_plan
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.deployment.node_config import load_config
 from tilemesh.runtime.launch.membership import LaunchCommand
@@ -41,7 +42,7 @@ class AdapterNode:
     def __init__(self, config_path: Path, devices_path: Path) -> None:
         """Raise `ScenarioError` for bad input, before any device is opened."""
         self._config, self.directory = load_config(config_path)
-        self._devices, self._plan = load_devices(devices_path), self.directory.read_plan()
+        self._devices, self._plan = load_devices(devices_path), self.directory.read_current_plan()
         if len(self._config.node_ids) != 1:
             raise ScenarioError(
                 f"{config_path} lists {len(self._config.node_ids)} nodes; with --devices, pass one "
@@ -75,11 +76,13 @@ class AdapterNode:
         load_adapter_kernels(plan)
         with ExitStack() as stack:
             if self.tablet_number is None:
-                flight, sensor = _open_drone(self._devices, plan, scenario.sensor, stack)
+                flight, sensor = _open_drone(
+                    self._devices, select_team_plan(plan, self._node_id), scenario.sensor, stack
+                )
             start_position = plan.get_start_position(self._node_id)
             get_position = flight.get_position if flight else lambda: start_position
             link = DatagramLink(
-                self._devices.radio, self._config, scenario.radio, get_position, stack
+                self._devices.radio, self._config, scenario.radio, get_position, stack, plan
             )
             radio = DirectRadio(
                 self._node_id, plan, link, clock := UptimeClock(-_COUNTDOWN_S), stack

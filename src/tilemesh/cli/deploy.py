@@ -132,7 +132,7 @@ def run_planned_nodes(
             get_tablet_name(number): create_endpoint(
                 viewer_host, viewer_port, directory.path, number
             )
-            for number, tablet_id in enumerate(directory.read_plan().tablet_ids)
+            for number, tablet_id in enumerate(directory.read_current_plan().tablet_ids)
             if tablet_id in config.node_ids
         }
         tablet_hook = create_viewer_hook(endpoints)
@@ -143,7 +143,8 @@ def run_planned_nodes(
             scenario = restore_mesh_keys(directory.read_scenario(), config.building_digest)
             has_digest = config.building_digest is not None
             world = build_stored_world(scenario, directory.read_plan(), has_digest)
-        warm_kernels(Mission(world, directory.read_plan(), directory.path, RunOptions()))
+        first_plan = directory.read_plan().list_sorties()[0]
+        warm_kernels(Mission(world, first_plan, directory.path, RunOptions()))
     mission_s = (time.time() - config.start_unix_s) * config.speed
     typer.echo(f"Starting {len(config.node_ids)} nodes at mission time {mission_s:.0f} s")
     record = run_config(config_path, world, RunOptions(tablet_hook=tablet_hook))

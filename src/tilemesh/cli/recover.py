@@ -40,7 +40,7 @@ def recover_shards(
     from tilemesh.runtime.run_directory import RunDirectory
 
     directory = RunDirectory(path)
-    plan = directory.read_plan()
+    plan = directory.read_current_plan()
     if directory.read_plan_version() == 1:
         raise ScenarioError(
             f"{path}/plan.json has format version 1, so the disks name no voters; "
@@ -221,7 +221,7 @@ def _describe_loss(
     with directory.open_databases(replica_names) as databases:
         held_ids = set(map(str, list_restorable_ids(databases.values(), shard)))
     missing = {r["delta"]: r["tile"] for r in acknowledgements if r["delta"] not in held_ids}
-    scouts = map(plan.get_node_name, range(plan.replica_count + 1, plan.drone_count + 1))
+    scouts = map(plan.get_node_name, plan.scout_ids)
     remote_count = sum(directory.is_remote(name) for name in scouts)
     return (
         "  May be lost: every delta that only the lost replicas stored. The history here has "

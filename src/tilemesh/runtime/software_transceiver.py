@@ -128,10 +128,10 @@ class SoftwareTransceiver:
         load_transceiver_kernels()
         self._node_id, self._plan, self._radio = node_id, plan, radio
         self._clock, self._has_channels = MonotonicClock(get_time), has_channels
-        self._phy, self._units = _create_state(len(plan.node_ids), plan.radio)
+        self._phy, self._units = _create_state(plan.id_limit, plan.radio)
         self._state = self._phy.radios[node_id]
         self._state["random_state"] = secrets.randbits(64)
-        self._channels = [0] * len(plan.node_ids)
+        self._channels = [0] * plan.id_limit
         """By node id, where it listens."""
         self._sends: dict[int, Send] = {}
         """By frame id. A broadcast's mask has the channels that remain."""
