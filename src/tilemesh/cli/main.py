@@ -16,7 +16,7 @@ from tilemesh.cli.run import create_flight_command
 from tilemesh.cli.sortie import add_sortie
 from tilemesh.cli.sweep import sweep_parameters
 from tilemesh.cli.train import train_model
-from tilemesh.cli.view import export_run, forward_to_tak, render_picture, view_run
+from tilemesh.cli.view import export_run, forward_to_tak, render_picture, serve_foxglove, view_run
 from tilemesh.scenario.errors import ScenarioError
 
 app = typer.Typer(
@@ -39,6 +39,7 @@ app.command("export")(export_run)
 app.command("render")(render_picture)
 app.command("view")(view_run)
 app.command("tak")(forward_to_tak)
+app.command("foxglove")(serve_foxglove)
 app.command("recover")(recover_shards)
 app.command("replay")(replay_logs)
 app.command("audit")(audit_promises)

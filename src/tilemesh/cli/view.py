@@ -1,7 +1,7 @@
-"""`tilemesh export`, `render`, `view` and `tak`."""
+"""`tilemesh export`, `render`, `view`, `tak` and `foxglove`."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Annotated
 
@@ -27,7 +27,7 @@ def export_run(
             "--output",
             metavar="FILE",
             help="The extension selects the format: .ply, .glb, .las, .pdf, .geojson, .kml, .tif, "
-            "or .pgm (with .yaml).",
+            ".mcap, or .pgm (with .yaml).",
         ),
     ],
     at_s: _MissionTime = None,
@@ -121,6 +121,23 @@ def forward_to_tak(
 
     with _report_bad_input(), suppress(KeyboardInterrupt):
         run_bridge(TabletReader(tablet_url), TakConnection(server, certificate, ca))
+
+
+def serve_foxglove(
+    tablet_url: Annotated[str, typer.Argument(metavar="URL", help="The tablet's page.")],
+    port: Annotated[int, typer.Option(min=0, max=65535, help="On 127.0.0.1; 0 picks one.")] = 8765,
+) -> None:
+    """Serve a tablet's map, drones, markers and findings to Foxglove, until Ctrl-C."""
+    require_extra("foxglove", "tilemesh foxglove")
+    from tilemesh.viewer.client import TabletClient, repeat_rounds
+    from tilemesh.viewer.foxglove.bridge import POLL_INTERVAL_S, FoxgloveBridge
+
+    with (
+        _report_bad_input(),
+        suppress(KeyboardInterrupt),
+        closing(FoxgloveBridge(TabletClient(tablet_url), port)) as bridge,
+    ):
+        repeat_rounds(bridge.forward_scene, POLL_INTERVAL_S)
 
 
 @contextmanager

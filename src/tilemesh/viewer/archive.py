@@ -162,6 +162,10 @@ class MapArchive:
                 bisect.bisect(self._views, after_sequence, key=lambda v: v.sequence) :
             ]
 
+    def list_status_times(self, before_s: float) -> list[float]:
+        with self._lock:
+            return self._store.list_status_times(before_s)
+
     def read_status_time(self, before_s: float) -> float | None:
         """Return the time of the last status before `before_s`."""
         with self._lock:

@@ -21,6 +21,7 @@ from tilemesh.replication.registers.writes import (
     join_versions,
 )
 
+MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57d0"}
 _MIN_DERIVED_ID: Final = 10**12
 _DERIVED_ID_BYTES: Final = 6
 _NUMBER_BYTES: Final = 4

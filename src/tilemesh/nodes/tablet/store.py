@@ -350,6 +350,10 @@ class TabletStore:
             (sequence,),
         ).fetchall()
 
+    def list_status_times(self, before_s: float) -> list[float]:
+        query = "SELECT CAST(t AS REAL) FROM statuses WHERE t < ? ORDER BY t"
+        return [t for (t,) in self._database.execute(query, (before_s,))]
+
     def read_status(self, at_s: float = float("inf")) -> SwarmStatus | None:
         """Return the last intact status at or before mission time `at_s`."""
         columns = f"CAST(t AS REAL), CAST(value AS BLOB), {self._checksum_column}"

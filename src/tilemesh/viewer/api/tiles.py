@@ -1,7 +1,8 @@
 """Tile content. Every response names its version, and none is below the requested minimum."""
 
+import io
 import struct
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Annotated, Any, Final, Literal
 
 import numpy as np
@@ -141,6 +142,17 @@ def get_surfaces(batch: _BatchDependency) -> Response:
     return batch.create_response(
         lambda _, surface: _encode_mesh(surface, _add_alpha(surface.colors)), count_fields=2
     )
+
+
+def decode_surfaces(data: bytes) -> Iterator[tuple[int, Surface]]:
+    """Yield each tile of an answer of `get_surfaces`."""
+    stream = io.BytesIO(data)
+    while header := stream.read(20):
+        tile, _, _, vertex_count, face_count = struct.unpack("<5I", header)
+        vertices = np.frombuffer(stream.read(12 * vertex_count), "<f4").reshape(-1, 3)
+        colors = np.frombuffer(stream.read(4 * vertex_count), np.uint8).reshape(-1, 4)
+        faces = np.frombuffer(stream.read(12 * face_count), "<i4").reshape(-1, 3)
+        yield tile, Surface(vertices, faces, colors[:, :3])
 
 
 @router.get("/textures", response_class=Response, responses={200: {"content": {_BINARY: {}}}})

@@ -32,6 +32,7 @@ _WRITERS: Final = {
     ".geojson": ("gis.geojson", "write_geojson"),
     ".kml": ("gis.kml", "write_kml"),
     ".tif": ("gis.geotiff", "write_geotiffs"),
+    ".mcap": ("recording", "write_mcap"),
 }
 """Module and function by extension. Each is imported on use, since their libraries load slowly."""
 SURFACE_EXTENSIONS: Final = (".ply", ".las")
@@ -64,15 +65,15 @@ def export_map(
     tablet_map, snapshot = _read_map(Path(run_directory), at_s, tablet)
     with closing(tablet_map.archive):
         content = ExportContent(tablet_map, snapshot, floor, spacing_m, handover=handover)
-    if content.may_lack_markers:
-        _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
-    _log_record_warnings(output_path, content.snapshot)
-    if output_path.suffix.lower() in SURFACE_EXTENSIONS:
-        try:
-            content.check_surface()
-        except ValueError as error:
-            _logger.warning("%s is empty: %s", output_path, error)
-    paths = _replace_files(output_path, partial(write_export, content))
+        if content.may_lack_markers:
+            _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
+        _log_record_warnings(output_path, content.snapshot)
+        if output_path.suffix.lower() in SURFACE_EXTENSIONS:
+            try:
+                content.check_surface()
+            except ValueError as error:
+                _logger.warning("%s is empty: %s", output_path, error)
+        paths = _replace_files(output_path, partial(write_export, content))
     if output_path.suffix.lower() in (".pgm", ".yaml"):
         _remove_stale_decks(paths)
     elif output_path.suffix.lower() == ".tif":

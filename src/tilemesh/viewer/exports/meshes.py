@@ -7,16 +7,17 @@ from typing import Any, Final
 import numpy as np
 import trimesh
 from numpy.typing import NDArray
-from PIL import Image
+from PIL import Image, ImageColor
 from trimesh.visual import TextureVisuals
 from trimesh.visual.color import srgb_to_linear
 from trimesh.visual.material import PBRMaterial
 
 from tilemesh.graphics.pictures import join_surfaces
+from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid
 from tilemesh.viewer.atlas import bake_atlas
 from tilemesh.viewer.exports.content import ExportContent
-from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.markers import MARKER_COLORS, Marker
 
 _Z_UP_TO_Y_UP: Final = np.array([[1, 0, 0, 0], [0, 0, 1, 0], [0, -1, 0, 0], [0, 0, 0, 1]], float)
 _TILES_PER_ATLAS: Final = 128
@@ -26,7 +27,6 @@ _MIN_CEILING_M: Final = 2.0
 _MAX_WALL_SLANT: Final = 0.5
 """The z component of a face's normal."""
 _PIN_HEIGHT_M: Final = 1.5
-_PIN_COLORS: Final = {"victim": (194, 0, 122), "hazard": (184, 83, 0), "note": (11, 87, 208)}
 _GL_LINEAR: Final = 9729
 _CHUNK_ROWS: Final = 2**14
 _PLY_HEADER: Final = """ply
@@ -71,7 +71,6 @@ def write_glb(content: ExportContent, path: Path) -> None:
     A single floor is open from above, and has a pin for each marker.
     """
     content.check_surface()
-    scene = trimesh.Scene(metadata=content.create_metadata())
     parts = [_create_divided_mesh(content)] if content.spacing_m else _bake_meshes(content)
     meshes = {f"map_{index}" if index else "map": mesh for index, mesh in enumerate(parts)}
     if content.is_single_floor:
@@ -79,9 +78,20 @@ def write_glb(content: ExportContent, path: Path) -> None:
         for marker in content.markers:
             name = marker.label if marker.label not in meshes else f"{marker.label}.{len(meshes)}"
             meshes[name] = _create_pin(marker, content.map.grid)
+    path.write_bytes(_encode_scene(meshes, content.create_metadata()))
+
+
+def encode_glb(surface: Surface) -> bytes:
+    """Return one tile with its vertex colours, or nothing if it has no face."""
+    mesh = _create_colored_mesh(surface.vertices, surface.faces, surface.colors)
+    return _encode_scene({"map": mesh}, {}) if len(surface.faces) else b""
+
+
+def _encode_scene(meshes: dict[str, trimesh.Trimesh], metadata: dict[str, Any]) -> bytes:
+    scene = trimesh.Scene(metadata=metadata)
     for name, mesh in meshes.items():
         scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
-    scene.export(path, "glb", tree_postprocessor=_set_materials)  # type: ignore[no-untyped-call]
+    return trimesh.exchange.gltf.export_glb(scene, tree_postprocessor=_set_materials)
 
 
 def _remove_ceilings(content: ExportContent, parts: list[trimesh.Trimesh]) -> None:
@@ -112,7 +122,7 @@ def _create_pin(marker: Marker, grid: TileGrid) -> trimesh.Trimesh:
     tip = np.clip(marker.position, grid.origin, corner)
     cone = trimesh.creation.cone(_PIN_HEIGHT_M / 5, _PIN_HEIGHT_M, sections=12)
     vertices = (cone.vertices - (0, 0, _PIN_HEIGHT_M)) * (1, -1, -1) + tip
-    colors = np.tile(_PIN_COLORS[marker.kind], (len(vertices), 1))
+    colors = np.tile(ImageColor.getrgb(MARKER_COLORS[marker.kind]), (len(vertices), 1))
     return _create_colored_mesh(vertices, cone.faces, colors)
 
 

@@ -15,11 +15,10 @@ from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, WALKABLE_SPACE
 from tilemesh.viewer.floor_warnings import list_floor_warnings
 from tilemesh.viewer.floors import Floor, find_floor_index
 from tilemesh.viewer.georeference import Georeference
-from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.markers import MARKER_COLORS, Marker
 from tilemesh.viewer.routing import REASON_MESSAGES, Route
 from tilemesh.viewer.tablet_map import RouteRequest
 
-_MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57d0"}
 _ENTRANCE_COLOR: Final = "#000000"
 _REJECTED_COLOR: Final = "#8d949e"
 _ROUTE_COLOR: Final = "#008a3c"
@@ -178,7 +177,7 @@ def _iterate_points(
         if (route := routes.get(marker)) and route.reason:
             properties["no_route"] = REASON_MESSAGES[route.reason]
         point = shapely.Point(marker.position)
-        yield Feature(marker.label, _MARKER_COLORS[marker.kind], point, properties)
+        yield Feature(marker.label, MARKER_COLORS[marker.kind], point, properties)
 
 
 def _describe_finding(finding: Finding, routes: dict[_Target, Route]) -> Feature:
