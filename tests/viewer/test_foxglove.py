@@ -79,7 +79,10 @@ def read_true_vertices(run_directory, at_s=None):
 def check_final_scene(scene, run_directory):
     client = create_client(run_directory)
     assert np.array_equal(scene.list_vertices(), read_true_vertices(run_directory))
-    drones, findings = client.get("/api/status").json()["drones"], client.get("/api/findings").json()
+    drones, findings = (
+        client.get("/api/status").json()["drones"],
+        client.get("/api/findings").json(),
+    )
     assert scene.get_positions("/drones") == {drone["name"]: drone["position"] for drone in drones}
     assert scene.get_positions("/findings") == {item["id"]: item["position"] for item in findings}
     assert findings

@@ -66,7 +66,9 @@ def export_map(
     with closing(tablet_map.archive):
         content = ExportContent(tablet_map, snapshot, floor, spacing_m, handover=handover)
         if content.may_lack_markers:
-            _logger.warning("%s may lack markers, after a restart or damage to their file", output_path)
+            _logger.warning(
+                "%s may lack markers, after a restart or damage to their file", output_path
+            )
         _log_record_warnings(output_path, content.snapshot)
         if output_path.suffix.lower() in SURFACE_EXTENSIONS:
             try:

@@ -25,6 +25,7 @@ from tilemesh.viewer.exports.printed_changes import (
     draw_changes,
     list_change_handles,
 )
+from tilemesh.viewer.exports.printed_findings import FindingList, describe_search
 from tilemesh.viewer.exports.printed_notes import NoteList
 from tilemesh.viewer.exports.printed_page import (
     LANDSCAPE_PT,
@@ -76,15 +77,17 @@ _SETTINGS: Final[dict[Any, Any]] = {
 
 def write_pdf(content: ExportContent, path: Path) -> None:
     site = content.read_site_name()
+    authors = (decision.value.author for decision in content.map.annotations.read_decisions())
+    text = "".join([site, *authors, *(marker.text + marker.author for marker in content.markers)])
     footer = f"{site}    Printed {datetime.now().astimezone():%Y-%m-%d %H:%M %Z}"
     buffer = io.BytesIO()  # After a failed write, Matplotlib raises zlib.error instead of OSError.
     with (
         matplotlib.rc_context(_SETTINGS),
-        use_fonts(site + "".join(marker.text + marker.author for marker in content.markers)),
+        use_fonts(text),
         PdfPages(buffer, metadata={"Title": f"Floor plans: {site}"}) as pdf,
     ):
-        notes = NoteList(content.markers)
-        lists = create_route_list(content), create_change_list(content), notes
+        notes, findings = NoteList(content.markers), FindingList(content)
+        lists = create_route_list(content), create_change_list(content), findings, notes
         page_count = len(content.floors_and_decks) + sum(item.page_count for item in lists)
         footers = (f"Page {index + 1} of {page_count}    {footer}" for index in range(page_count))
         warnings = {floor.index: _list_warning_lines(content, floor) for floor in content.floors}
@@ -104,7 +107,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
                 page.write_line(line)
             for line in warnings[floor.index]:
                 page.write_line(line, weight="bold")
-            _draw_plan(page, content, floor, scale)
+            _draw_plan(page, content, floor, scale, findings.list_symbols(floor))
             _draw_legend(page, handles)
             notes.write_floor_notes(page, content.list_markers(floor.index))
             pdf.savefig(page.figure)
@@ -121,6 +124,7 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
         f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m², to ±{uncertainty_m:g} m",
         f"White, blue and yellow floor: {CLAIM}.",
+        describe_search(content, floor),
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",
     ]
@@ -174,7 +178,9 @@ def _find_scale(content: ExportContent, size_pt: tuple[float, float], text_pt: f
     return float(next(step for step in _SCALE_STEPS if step * decade >= scale) * decade)
 
 
-def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -> None:
+def _draw_plan(
+    page: Page, content: ExportContent, floor: Floor, scale: float, symbols: list[Symbol]
+) -> None:
     plan = content.map.get_floor_plan(content.snapshot, floor)
     grid = content.map.grid
     width_pt, height_pt = np.multiply(_get_size_m(content), _POINTS_PER_METRE / scale)
@@ -190,7 +196,7 @@ def _draw_plan(page: Page, content: ExportContent, floor: Floor, scale: float) -
     route_points = draw_route(axes, content, floor)
     _draw_uncertainties(axes, content, plan)
     holes = (np.argwhere(plan.spaces == Space.HOLE) + 0.5) * plan.pixel_m + grid.origin[:2]
-    symbols = _list_symbols(content, floor) + list_route_symbols(content, floor)
+    symbols = [*_list_symbols(content, floor), *symbols, *list_route_symbols(content, floor)]
     draw_symbols(axes, symbols, holes, route_points)
     _draw_entrance_arrow(axes, content)
     if content.georeference:

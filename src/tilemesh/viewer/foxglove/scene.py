@@ -9,11 +9,10 @@ from foxglove import Context, channels, messages
 from matplotlib.colors import to_rgb
 
 from tilemesh.protocol.geometry import TileGrid, Vector
-from tilemesh.viewer.findings.records import STATE_LABELS, FindingState
+from tilemesh.viewer.findings.records import KIND_COLORS, STATE_LABELS, FindingKind, FindingState
 from tilemesh.viewer.markers import MARKER_COLORS, Marker
 
 FRAME_ID: Final = "map"
-_FINDING_COLOR: Final = "#ff6a00"
 _DRONE_COLOR: Final = "#00c2d6"
 _SILENT_COLOR: Final = "#8d949e"
 _POINT_SIZE_M: Final = 0.4
@@ -37,6 +36,8 @@ class Finding(Protocol):
     def id(self) -> str: ...
     @property
     def label(self) -> str: ...
+    @property
+    def kind(self) -> FindingKind: ...
     @property
     def position(self) -> Vector: ...
     @property
@@ -129,7 +130,7 @@ class ScenePublisher:
 
     def publish_findings(self, t: float, findings: Iterable[Finding]) -> None:
         points = [
-            _Point(f.id, f.position, _FINDING_COLOR, f"{f.label}: {STATE_LABELS[f.state]}", f.summary)
+            _Point(f.id, f.position, KIND_COLORS[f.kind], _label_finding(f), f.summary)
             for f in findings
             if f.state != "rejected"
         ]
@@ -155,6 +156,12 @@ class ScenePublisher:
 
 def convert_to_nanoseconds(t: float) -> int:
     return round(t * 1e9)
+
+
+def _label_finding(finding: Finding) -> str:
+    """The many voids that nobody has reviewed would hide the map."""
+    is_open_void = (finding.kind, finding.state) == ("void", "open")
+    return "" if is_open_void else f"{finding.label}: {STATE_LABELS[finding.state]}"
 
 
 def _convert_time(t: float) -> messages.Timestamp:

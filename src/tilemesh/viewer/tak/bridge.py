@@ -1,32 +1,25 @@
 """Polls a tablet's HTTP API, and keeps a TAK server's copy of its items current."""
 
-import http.client
-import logging
 import socket
 import ssl
 import time
 import urllib.parse
-import urllib.request
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Final, NoReturn, TypeVar
+from typing import Final, NoReturn
 
 import msgspec
 
-from tilemesh.viewer.api.annotations import PARTIAL_HEADER
+from tilemesh.viewer.client import READ_ERRORS, TIMEOUT_S, TabletClient, repeat_rounds
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.tak import events
 
 _POLL_INTERVAL_S: Final = 2.0
-_TIMEOUT_S: Final = 10.0
 _REFRESH_FRACTION: Final = 0.25
 """Of its lifetime, after which an unchanged item is sent again."""
 _DEFAULT_PORTS: Final = {"tcp": 8087, "tls": 8089}
-_logger = logging.getLogger(__name__)
-
-_T = TypeVar("_T")
 
 
 class _Site(msgspec.Struct):
@@ -41,14 +34,7 @@ class _Status(msgspec.Struct):
 
 class TabletReader:
     def __init__(self, url: str) -> None:
-        """`url` is the page's, with its token if it has one."""
-        parts = urllib.parse.urlsplit(url)
-        if parts.scheme != "http" or not parts.hostname:
-            raise ValueError("the tablet's URL must be the one that it printed, from http:// on")
-        self._api_url = f"http://{parts.netloc}/api"
-        token = urllib.parse.parse_qs(parts.query).get("token", [""])[0]
-        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        self._opener.addheaders = [("Authorization", f"Bearer {token}")]
+        self._fetch = TabletClient(url).fetch_json
 
     def read_items(self) -> tuple[list[events.Item], bool]:
         """Return the items, and whether some may be missing from them."""
@@ -66,11 +52,6 @@ class TabletReader:
             *events.iterate_drone_items(prefix, site, drones),
         ]
         return items, is_partial or lacks_people
-
-    def _fetch(self, path: str, answer_type: type[_T]) -> tuple[_T, bool]:
-        with self._opener.open(f"{self._api_url}/{path}", timeout=_TIMEOUT_S) as response:
-            answer = msgspec.json.decode(response.read(), type=answer_type)
-            return answer, response.headers.get(PARTIAL_HEADER) == "true"
 
 
 class TakConnection:
@@ -113,7 +94,7 @@ class TakConnection:
     def _connect(self) -> socket.socket:
         """Discard the other clients' events, which would otherwise fill the server's buffer."""
         if self._socket is None:
-            self._socket = socket.create_connection(self._address, _TIMEOUT_S)
+            self._socket = socket.create_connection(self._address, TIMEOUT_S)
             if self._context:
                 self._socket = self._context.wrap_socket(
                     self._socket, server_hostname=self._address[0]
@@ -123,7 +104,7 @@ class TakConnection:
             while self._socket.recv(1 << 16):
                 pass
             raise ConnectionError("it has closed the connection")
-        self._socket.settimeout(_TIMEOUT_S)
+        self._socket.settimeout(TIMEOUT_S)
         return self._socket
 
 
@@ -131,7 +112,7 @@ def forward_items(reader: TabletReader, connection: TakConnection) -> str:
     """Run one round, and return a description of its outcome."""
     try:
         items, is_partial = reader.read_items()
-    except (OSError, ValueError, http.client.HTTPException, msgspec.DecodeError) as error:
+    except READ_ERRORS as error:
         return f"Waiting for the tablet: {error}"
     try:
         connection.send_items(items, is_partial)
@@ -142,8 +123,4 @@ def forward_items(reader: TabletReader, connection: TakConnection) -> str:
 
 
 def run_bridge(reader: TabletReader, connection: TakConnection) -> NoReturn:
-    previous_outcome = None
-    while True:
-        if (outcome := forward_items(reader, connection)) != previous_outcome:
-            _logger.warning("%s", previous_outcome := outcome)
-        time.sleep(_POLL_INTERVAL_S)
+    repeat_rounds(lambda: forward_items(reader, connection), _POLL_INTERVAL_S)
