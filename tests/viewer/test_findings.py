@@ -2,7 +2,9 @@
 
 import json
 import math
+import re
 import shutil
+import subprocess
 from dataclasses import replace
 
 import numpy as np
@@ -188,6 +190,23 @@ def test_gis_exports_hold_findings_and_routes_to_people(run_directory, tmp_path,
         (point,) = [f for f in features if f["properties"].get("author") == AUTHOR]
         expected = SITE.convert_to_wgs84(first["position"])[0]
         assert point["geometry"]["coordinates"] == pytest.approx(expected, abs=1e-7)
+
+
+def test_pdf_draws_and_lists_findings_with_their_state(run_directory, tmp_path):
+    client = create_client(run_directory)
+    first, second, *others = client.get("/api/findings?kind=person").json()
+    decide(client, first, "confirmed", author=AUTHOR)
+    decide(client, second, "rejected")
+    (path,) = export_map(run_directory, tmp_path / "map.pdf")
+    sheets, listing = subprocess.check_output(["pdftotext", path, "-"], text=True).split("Findings")
+    assert f"{first['label']} (confirmed)" in sheets.split("\f")[first["floor"]]
+    assert second["label"] not in sheets.split()
+    assert {person["label"] for person in others} <= set(sheets.split())
+    assert re.search(r"Searched for people: [6-9]\d%", sheets)
+    assert listing.index(f"{first['label']} (confirmed)") < listing.index("(not reviewed)")
+    assert listing.index("(not reviewed)") < listing.index(f"{second['label']} (rejected)")
+    assert f"by {AUTHOR}." in listing
+    assert len(re.findall("Route from the entrance|No route", listing)) == 1 + len(others)
 
 
 def test_tak_gets_people_and_confirmed_voids(run_directory):

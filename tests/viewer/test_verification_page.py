@@ -55,7 +55,7 @@ def test_one_tap_verifies_a_route_on_one_floor_within_60_s(swarm, tablet):
     wait_until(lambda: swarm.priority_requests[0] == region["tiles"])
     advance_mission(swarm, tablet, START_S + 60)
     expect(panel).to_contain_text("Verified route")
-    expect(tablet.page.locator("body")).to_contain_text("not searched for people")
+    expect(tablet.page.locator("body")).to_contain_text("no search for people")
     position = tablet.read_state("state.route.points.at(-1)")
     tablet.press_button("Inspect")
     tablet.tap_position(position)

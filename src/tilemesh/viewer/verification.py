@@ -15,7 +15,7 @@ from tilemesh.model.verification.layer import (
     mark_verified,
 )
 
-CLAIM: Final = "Verified against bars of 20 mm and gaps of 0.15 m; not searched for people"
+CLAIM: Final = "Verified against bars of 20 mm and gaps of 0.15 m; that is no search for people"
 _SIDE: Final = 2 * MARGIN_PIXELS + 1
 _HEIGHT_TOLERANCE_M: Final = 0.2
 """Between a mapped floor and the surface that a verdict is about."""

@@ -72,7 +72,8 @@ def _list_lines(
             paragraphs.append("Tablets have decided differently. The most cautious is in force.")
         if finding.is_actionable:
             paragraphs.append(_describe_route(content, finding))
-        heading = f"{finding.title}: floor {finding.floor}, x {x:.1f} m, y {y:.1f} m"
+        title = f"{_SYMBOL_KINDS[finding.kind]} {finding.title}"
+        heading = f"{title}: floor {finding.floor}, x {x:.1f} m, y {y:.1f} m"
         yield from wrap_entry(heading, paragraphs)
     if omitted_count := total_count - len(findings):
         yield from wrap_entry(f"Further voids that nobody has reviewed: {omitted_count}.")

@@ -123,7 +123,7 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
         f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m², to ±{uncertainty_m:g} m",
-        f"White, blue and yellow floor: {CLAIM}.",
+        f"White, blue, yellow: {CLAIM}.",
         describe_search(content, floor),
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "
         f"{_find_entrance_side(content)} side.    The map shows shape, not strength.",

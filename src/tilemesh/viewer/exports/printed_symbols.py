@@ -22,7 +22,7 @@ _STYLES: Final = {
     "Victim": ("o", "#8f005a", 13),
     "Hazard": ("^", "#8a3e00", 13),
     "Note": ("D", "#083f96", 10),
-    "Possible person": ("h", "#8f005a", 13),
+    "Possible person": ("P", "#8f005a", 13),
     "Void": ("v", "#3d2799", 11),
     "Entrance": ("s", "#00632b", 17),
     "Unexplored opening": ("*", "#000000", 12),

@@ -146,7 +146,8 @@ function* listNotices() {
     scouts.every((drone) => drone.is_landed) &&
     status.tile_versions.some(Boolean)
   ) {
-    yield ["landed", "The scouts have landed, so changes go unseen. Priority sends them again."];
+    const remedy = status.t >= status.archive?.closing_s ? "" : " Priority sends them again.";
+    yield ["landed", `The scouts have landed, so changes go unseen.${remedy}`];
   } else if (unobservedFloors.length && layout.is_exploring) {
     // A planned flight returns by itself, so the age on each floor's button suffices there.
     const duration = formatDuration(Math.min(...agesS.filter(Boolean)));
