@@ -240,13 +240,14 @@ def test_pdf_has_scale_time_legend_and_notes_as_text(run_directory, tmp_path):
     pages = run_program("pdftotext", "-layout", path, "-").split("\f")
     for text in ("Floor 0", "Mission time 1:05", "Scale 1:125", "10 m", "Victim 3", "Unknown"):
         assert text in pages[0]
-    for text in ("Page 1 of 3", "mission", "Printed 20", NOTES[0]):
+    for text in ("Page 1 of 4", "mission", "Printed 20", NOTES[0]):
         assert text in pages[0]
     assert "Floor 1" in pages[1]
     assert "Entrance (arrow): floor 0, bottom side" in pages[1]
     assert NOTES[0] not in pages[1]
-    assert NOTES[0] in pages[2]
-    assert NOTES[1] in pages[2]
+    assert pages[2].startswith("Findings")
+    assert NOTES[0] in pages[3]
+    assert NOTES[1] in pages[3]
 
 
 def render_first_page(path):

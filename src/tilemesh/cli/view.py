@@ -9,6 +9,7 @@ import typer
 
 from tilemesh.cli.arguments import RunPath, ViewerHost, ViewerPort
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.extras import require_extra
 
 _MissionTime = Annotated[
     float | None, typer.Option(help="Mission time in seconds; by default the end.")

@@ -6,6 +6,7 @@ from typing import Final
 from tilemesh.scenario.errors import ScenarioError
 
 _EXTRA_PACKAGES: Final = {
+    "foxglove": ("foxglove",),
     "mavlink": ("pymavlink", "serial"),
     "ros": ("cyclonedds",),
     "mujoco": ("mujoco", "pymavlink", "serial", "cyclonedds"),

@@ -17,6 +17,7 @@ from PIL import Image
 
 from tilemesh.graphics.pictures import BACKGROUND_COLOR, Camera
 from tilemesh.runtime.disk import sync_path
+from tilemesh.scenario.extras import require_extra
 from tilemesh.viewer.archive import Snapshot, find_tablet_directory
 from tilemesh.viewer.exports.content import NO_HANDOVER, ExportContent, Handover
 from tilemesh.viewer.floor_warnings import list_record_warnings
@@ -122,6 +123,8 @@ def check_options_apply(extension: str, spacing_m: float | None, handover: Hando
 def write_export(content: ExportContent, path: Path) -> list[Path]:
     """Write `content` into the empty directory of `path`, and return the files."""
     module, function = _WRITERS[path.suffix.lower()]
+    if path.suffix.lower() == ".mcap":
+        require_extra("foxglove", "An MCAP export")
     getattr(importlib.import_module(f"{__name__}.{module}"), function)(content, path)
     return sorted(path.parent.iterdir())
 

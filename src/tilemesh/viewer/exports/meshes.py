@@ -91,7 +91,7 @@ def _encode_scene(meshes: dict[str, trimesh.Trimesh], metadata: dict[str, Any]) 
     scene = trimesh.Scene(metadata=metadata)
     for name, mesh in meshes.items():
         scene.add_geometry(mesh, node_name=name, geom_name=name, transform=_Z_UP_TO_Y_UP)
-    return trimesh.exchange.gltf.export_glb(scene, tree_postprocessor=_set_materials)
+    return bytes(scene.export(None, "glb", tree_postprocessor=_set_materials))  # type: ignore[no-untyped-call]
 
 
 def _remove_ceilings(content: ExportContent, parts: list[trimesh.Trimesh]) -> None:

@@ -51,8 +51,8 @@ class FindingList(PrintedList):
 def describe_search(content: ExportContent, floor: Floor) -> str:
     plan = content.map.get_floor_plan(content.snapshot, floor)
     is_floor = np.isin(plan.spaces, WALKABLE_SPACES)
-    searched_count = np.count_nonzero(content.map.mark_searched(content.snapshot, plan) & is_floor)
-    percent = 100 * searched_count // max(np.count_nonzero(is_floor), 1)
+    is_searched = content.map.mark_searched(content.snapshot, plan)[is_floor]
+    percent = 100 * int(is_searched.sum()) // max(len(is_searched), 1)
     return f"Searched for people: {percent}% of the mapped floor. A buried person is not seen."
 
 
