@@ -58,3 +58,35 @@ def approach_boxes(boxes, convert_frame=lambda frame: frame, **options):
             searched_cells[tile] = searched_cells.get(tile, 0) | cells
         reports += detector.pop_reports(index / 2, 0.0)
     return [*reports, *detector.pop_reports(10.0, 0.0)], searched_cells
+
+
+def sample_solid_person(seed):
+    """Return a posture, the person's y at x = 4, the boxes of a room with rubble, and its °C."""
+    random = np.random.default_rng(seed)
+    y, z, height_m = (
+        random.uniform(-1.5, 1.5),
+        random.choice([0, 0, 0.4]),
+        random.uniform(0.18, 0.3),
+    )
+    postures = {
+        "across": [(3.75, -0.85, 4.25, 0, height_m), (3.8, 0, 4.2, 0.85, 0.7 * height_m)],
+        "along": [(3.2, -0.25, 4, 0.25, height_m), (4, -0.2, 4.9, 0.2, 0.7 * height_m)],
+        "sitting": [(3.9, -0.25, 4.2, 0.25, 0.85), (3.2, -0.2, 3.9, 0.2, 0.18)],
+        "standing": [(3.85, -0.25, 4.15, 0.25, 1.7)],
+    }
+    posture, body_c = list(postures)[seed % len(postures)], random.uniform(27, 34)
+    boxes = [
+        ((x0, y + y0, z), (x1, y + y1, z + top_m), body_c, random.integers(30, 200, 3))
+        for x0, y0, x1, y1, top_m in postures[posture]
+    ]
+    debris = [((3, y - 1.3, 0), (5.2, y + 1.3, z))] if z else []
+    if random.random() < 0.4:
+        debris.append(((random.uniform(4.3, 4.9), -4, 0), (5.5, 4, 3)))
+    for _ in range(random.integers(7)):
+        center, radii = (
+            random.uniform((3.1, y - 1.5), (5.3, y + 1.5)),
+            random.uniform(0.15, 0.35, 2),
+        )
+        debris.append(((*(center - radii), 0), (*(center + radii), z + random.uniform(0.1, 0.5))))
+    boxes += [(*corners, random.uniform(13, 23), random.integers(90, 170)) for corners in debris]
+    return posture, y, boxes, random.uniform(13, 22)

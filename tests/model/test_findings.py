@@ -21,7 +21,7 @@ from tilemesh.model.findings.reports import (
     decode_findings,
     encode_findings,
     merge_findings,
-    read_view_findings,
+    read_findings,
 )
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.protocol.hardware import Detection
@@ -211,7 +211,7 @@ def test_views_carry_findings_whole_and_as_differences(states, quality):
     before, after = (model.build_view(state, quality) for state in states)
     for view, reference in (after, None), (after, before), (before, after), (after, after):
         assert model.decode_view(model.encode_view(view, reference), quality, reference) == view
-    assert read_view_findings(model.encode_view(after)).reports == (create_report(1, 1),)
+    assert read_findings(model.encode_view(after)).reports == (create_report(1, 1),)
     assert model.measure_gain(after, before) >= 8
     assert before.digest != after.digest
 

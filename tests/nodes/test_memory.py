@@ -3,19 +3,23 @@
 import gc
 import sys
 import tracemalloc
+from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
 import pytest
 
+from testbed.findings import THERMAL_OVERRIDES
 from testbed.nodes.swarm import build_small_world
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
 from tilemesh.nodes.feed_messages import Credit, FeedRequest, SessionId, StoredVersion
+from tilemesh.nodes.person_search import PersonSearch
 from tilemesh.nodes.replica.feed_schedule import FeedQueue
 from tilemesh.nodes.replica.node import estimate_min_memory_bytes
 from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, Scout
+from tilemesh.protocol.hardware import Detection
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.sharding.placement import plan_shards
@@ -44,10 +48,11 @@ def world():
 class TracedScout:
     """A scout without a link. Nothing else allocates while memory is traced."""
 
-    def __init__(self, world, frame_count, **plan_changes):
+    def __init__(self, world, frame_count, detections=None, **plan_changes):
         self.plan = msgspec.structs.replace(world.create_mission_plan(bytes(32)), **plan_changes)
         node_id = self.plan.drone_count
         self.frames = [world.render_frame(node_id, index) for index in range(frame_count)]
+        self.frames = [replace(frame, detections=detections) for frame in self.frames]
         self.platform = NodePlatform("scout", "1", None, (0.0, 0.0, 0.0), 0.0)
         self.now = 0.0
         self.peak_bytes = 0
@@ -217,3 +222,14 @@ def measure_freed_bytes(owner, attribute):
     setattr(owner, attribute, None)
     gc.collect()
     return traced_bytes - tracemalloc.get_traced_memory()[0]
+
+
+def test_scout_accounts_for_its_reports_and_searched_floor(monkeypatch):
+    monkeypatch.setattr(PersonSearch, "_is_verified", True)  # The test platform never moves.
+    world = build_small_world(*LARGE_FLOORS, *THERMAL_OVERRIDES, "swarm.drones=5", "duration_s=900")
+    detections = (Detection((0.4, 0.8, 0.6, 1.0), 0.9),)
+    scout = TracedScout(world, 200, memory_bytes=1_200_000, detections=detections)
+    scout.sense_frames()
+    assert len(scout.node._findings._reports) > 20
+    assert scout.node._search.nbytes > 30_000
+    scout.reconnect()

@@ -2,17 +2,22 @@
 
 import math
 import random
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 
-from testbed.findings import THERMAL_OVERRIDES, create_report
-from tilemesh.model.findings.reports import decode_findings
+from testbed.findings import ROOM_GRID, THERMAL_OVERRIDES, create_report, render_room
+from tilemesh.model.findings.reports import decode_findings, read_findings
 from tilemesh.nodes.alert_messages import AlertReceipt, PersonAlert
+from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.feed_messages import FeedViews
+from tilemesh.nodes.person_search import PersonSearch
 from tilemesh.nodes.tablet.people import PersonTable
-from tilemesh.protocol.messages import Submit
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.messages import Outcome, Status, Submit
+from tilemesh.protocol.mission import TABLET_ID, Sortie
+from tilemesh.protocol.pose_error import PoseState
 from tilemesh.replication.registers.messages import RegisterReply
 from tilemesh.replication.registers.writes import Registers, Writer
 
@@ -141,4 +146,64 @@ def test_number_is_shown_only_once_saved_and_is_written_to_new_holders():
     later.table.add_reports(0.0, [create_report(8, 0)])
     for item in later, later, other:
         item.exchange_numbers(holders)
-    assert later.get_numbers() == other.get_numbers() == {0: 1, 4: 2, 8: 3}
+    assert later.get_numbers() == other.get_numbers() == {0: 101, 4: 102, 8: 103}
+
+
+def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swarm):
+    swarm, refused = start_swarm(*THERMAL_OVERRIDES), {}
+
+    def refuse_first_submit(envelope):
+        """Each scout's first delta of a tile with either of them is refused."""
+        submit = envelope.message
+        if not isinstance(submit, Submit) or not any(findings := read_findings(submit.payload)):
+            return True
+        key = envelope.source, submit.tile, bool(findings.reports)
+        if refused.setdefault(key, submit).delta_id != submit.delta_id:
+            return True
+        outcome = Outcome(submit.delta_id, Status.STALE_BASE, submit.base_version)
+        pending_outcomes.append((envelope.destination, envelope.source, outcome))
+        return False
+
+    pending_outcomes, swarm.accept_delivery = [], refuse_first_submit
+    while swarm.now < 70:
+        swarm.run_for(1)
+        while pending_outcomes:
+            swarm.inject(*pending_outcomes.pop())
+    reports = {r for submit in refused.values() for r in read_findings(submit.payload).reports}
+    logged_reports = list_logged_reports(swarm)
+    assert len(reports) >= FIGURE_COUNT
+    assert len(reports - logged_reports) < len(reports) / 2  # A tile keeps three of each person.
+    assert all(any(math.dist(r.position, o.position) < 1 for o in logged_reports) for r in reports)
+    held = {view.tile: read_findings(view.data) for view in swarm.read_tablet_views()}
+    for submit in refused.values():
+        cells = read_findings(submit.payload).searched_cells
+        assert (cells & ~held[submit.tile].searched_cells).bit_count() < 8
+    assert any(submit.sample_count for submit in refused.values())
+
+
+def test_picture_of_a_person_arrives_before_other_colour(start_swarm, monkeypatch):
+    monkeypatch.setattr(PermitIssuer, "check_permit", lambda self, now: False)
+    swarm = start_swarm(*THERMAL_OVERRIDES, "building.width_m=20")
+    swarm.run_for(40)
+    block_counts = {
+        row.tile: np.count_nonzero(view.appearance.copy_blocks()["weights"][:, 0])
+        for row in swarm.read_tablet_views()
+        if (view := swarm.model.decode_view(row.data, row.quality)).appearance
+    }
+    tiles = {swarm.plan.grid.find_nearest_tile(c.position) for c in list_candidates(swarm)}
+    others = [block_counts.get(n, 0) for n in range(swarm.plan.grid.tile_count) if n not in tiles]
+    assert min(block_counts.get(tile, 0) for tile in tiles) > 2 * np.median(others) + 10
+
+
+@pytest.mark.parametrize(("shift_count", "report_count"), [(0, 1), (1, 0)])
+def test_person_seen_from_an_unverified_pose_waits_for_its_verdict(shift_count, report_count):
+    localizer = SimpleNamespace(is_lost=False, shift_count=0, uncertainty_m=0.2)
+    context = Mock(node_id=5, plan=Mock(grid=ROOM_GRID, tablet_ids=(), sortie=Sortie()))
+    context.platform = Mock(localizer=localizer, pose_state=PoseState.UNVERIFIED, boot_id=0)
+    search, person = PersonSearch(context), ((3.85, -0.25, 0), (4.15, 0.25, 1.75), 31, 60)
+    for index in range(6):
+        assert search.add_frame(index / 2, render_room([person], index / 2 - 1)) == {}
+        assert search.poll(index / 2) == []
+    assert search.poll(100.0) == []
+    context.platform.pose_state, localizer.shift_count = PoseState.VERIFIED, shift_count
+    assert [report.radius_cm for report in search.poll(101.0)] == [20] * report_count

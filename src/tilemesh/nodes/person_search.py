@@ -23,6 +23,8 @@ _MAX_REPORT_COUNT: Final = 48
 """Beyond this, an absent tablet gets the oldest ones only from the map."""
 _REPORT_BYTES: Final = 350
 _TABLET_BYTES: Final = 200
+_FIXED_BYTES: Final = 10_000
+"""Once a frame has been searched: the search's objects, and the free lists that it fills."""
 
 
 @dataclass(slots=True)
@@ -42,27 +44,32 @@ class PersonSearch:
         self._first_serial = context.platform.boot_id // 2
         """That of `_reports[0]`. No receipt for an earlier boot matches it."""
         self._deliveries: dict[int, _Delivery] = {}
-        self._shift_count = 0
+        self._shift_count = self._fixed_bytes = 0
         self.deadline_s = math.inf
 
     @property
     def nbytes(self) -> int:
         table_bytes = _REPORT_BYTES * len(self._reports) + _TABLET_BYTES * len(self._deliveries)
-        return self._detector.nbytes + table_bytes
+        return self._fixed_bytes + self._detector.nbytes + table_bytes
 
     @property
     def is_drained(self) -> bool:
-        """A tablet without a route is not awaited."""
-        return not (self._detector.has_unjudged_tracks or self._list_due_tablets())
+        """Neither a tablet without a route nor the verification of the pose is awaited."""
+        has_tracks = self._detector.has_unjudged_tracks and self._is_verified
+        return not (has_tracks or self._list_due_tablets())
+
+    @property
+    def _is_verified(self) -> bool:
+        return self._context.platform.pose_state is PoseState.VERIFIED
 
     def add_frame(self, now: float, frame: SensorFrame) -> dict[int, CellSet]:
         """Return the cells that `frame` has searched, by tile; none while the pose is in doubt."""
         if (frame.thermal is None and frame.detections is None) or not self._check_pose():
             return {}
-        searched_cells = self._detector.add_frame(now, frame)
+        searched_cells, self._fixed_bytes = self._detector.add_frame(now, frame), _FIXED_BYTES
         if self._detector.has_unjudged_tracks:
             self.deadline_s = min(self.deadline_s, now + _TICK_S)
-        return searched_cells
+        return searched_cells if self._is_verified else {}
 
     def handle_receipt(self, tablet_id: int, receipt: AlertReceipt) -> None:
         delivery, end = self._deliveries.get(tablet_id), self._first_serial + len(self._reports)
@@ -75,8 +82,8 @@ class PersonSearch:
             return []
         localizer = self._context.platform.localizer
         assert localizer
-        self._check_pose()
-        reports = list(self._detector.pop_reports(now, localizer.uncertainty_m))
+        is_due = self._check_pose() and self._is_verified  # Otherwise the tracks wait.
+        reports = list(self._detector.pop_reports(now, localizer.uncertainty_m)) if is_due else []
         self._reports += reports
         for tablet_id in self._context.plan.tablet_ids if reports else ():
             delivery = self._deliveries.setdefault(tablet_id, _Delivery(self._first_serial))
@@ -89,15 +96,14 @@ class PersonSearch:
         return reports
 
     def _check_pose(self) -> bool:
-        """Return whether the pose is trusted. The tracks go once it is not."""
+        """Return whether the pose may be right. The tracks go once it has proved wrong."""
         localizer = self._context.platform.localizer
         if localizer is None:
             return False
-        is_trusted = self._context.platform.pose_state is PoseState.VERIFIED
-        if not is_trusted or localizer.shift_count != self._shift_count:
+        if localizer.is_lost or localizer.shift_count != self._shift_count:
             self._detector.clear_tracks()
             self._shift_count = localizer.shift_count
-        return is_trusted
+        return not localizer.is_lost
 
     def _drop_reports(self) -> None:
         """Keep those that some tablet lacks."""

@@ -5,7 +5,7 @@ When memory runs short, tiles are reduced to their markings, which nobody else m
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
@@ -88,6 +88,8 @@ class AppearanceStore:
         self._start_s = math.inf
         self._budget_bytes = _MAX_VOXEL_BYTES - _HEADROOM_BYTES
         self.trained_tiles: dict[int, TrainedTile] = {}
+        self.kept_tiles: Container[int] = ()
+        """Their bulk lasts as long as markings do."""
 
     @property
     def nbytes(self) -> int:
@@ -239,12 +241,14 @@ class AppearanceStore:
     def _reduce_samples(self) -> bool:
         """Keep only the markings of one buffer or batch; return False if none has bulk."""
         indices = [index for index, batch in enumerate(self._batches) if batch.has_bulk]
+        indices = [index for index in indices if self._batches[index].tile not in self.kept_tiles]
         if not (self._buffers or indices):
             return False
         budget_bytes = min(self._budget_bytes, self._sample_bytes - _HEADROOM_BYTES)
         self._budget_bytes = max(_MIN_BUDGET_BYTES, budget_bytes)
         if self._buffers:
-            self._queue_batches(next(iter(self._buffers)), has_bulk=False)
+            tile = next(iter(self._buffers))
+            self._queue_batches(tile, has_bulk=tile in self.kept_tiles)
             return True
         tile, blocks, _ = self._pop_batch(indices[-1])
         self._charge_operations(len(blocks) * (texels.MEASURE_OPERATIONS + BLOCK_OPERATIONS))
@@ -256,6 +260,7 @@ class AppearanceStore:
     def _reduce_features(self) -> bool:
         """Keep only the unsent markings of the least seen tile; return False if none has bulk."""
         coverages = {t: item.coverage for t, item in self.trained_tiles.items() if item.has_bulk}
+        coverages = {t: coverage for t, coverage in coverages.items() if t not in self.kept_tiles}
         if not coverages:
             return False
         tile = min(coverages, key=coverages.__getitem__)

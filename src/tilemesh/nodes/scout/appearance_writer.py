@@ -12,6 +12,7 @@ from typing import Final
 from tilemesh.model.appearance.blocks import MAX_STEP
 from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.field.views import TileView
+from tilemesh.model.findings.reports import list_person_tiles
 from tilemesh.model.kernel import Records
 from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.mesh_node import NodeContext
@@ -49,6 +50,8 @@ _MAX_COVERAGE_COUNT: Final = 200
 _COVERAGE_ENTRY_BYTES: Final = 200
 _TRAINING_PAUSE_S: Final = 0.03
 """Before each batch, so that the radio is served."""
+_PICTURE_LIFETIME_S: Final = 90.0
+_MAX_PICTURE_TILE_COUNT: Final = 6
 _MAX_UNWRITTEN_M2: Final = 2.0
 """A delta holds only the blocks of its base, so bulk with more new surface waits for that."""
 
@@ -86,6 +89,8 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._refused_ids: dict[int, list[DeltaId]] = {}
         self._map_coverages: dict[int, float] = {}
         self._region: PriorityRegion | None = None
+        self._picture_tiles: dict[int, float] = {}
+        """Those around a reported person, each with the time until which it is urgent."""
         self._region_s = self._bulk_s = self._sensed_s = -math.inf
         plan = context.plan
         view_bytes = (plan.drone_count - plan.replica_count) * _TILE_BYTES_AT_UNIT_STEP / self._step
@@ -124,8 +129,16 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def record_region(self, now: float, region: PriorityRegion) -> None:
         self._region, self._region_s = region, now
 
+    def request_picture(self, now: float, position: Vector) -> None:
+        """Keep and write the appearance around a person, by which an operator judges the report."""
+        tiles = list_person_tiles(self._context.plan.grid, position)
+        if len(self._picture_tiles) < _MAX_PICTURE_TILE_COUNT:
+            self._picture_tiles.update(dict.fromkeys(tiles, now + _PICTURE_LIFETIME_S))
+
     def schedule_training(self, now: float, is_sensing: bool) -> None:
         self._is_sensing = is_sensing
+        for tile in [tile for tile, until in self._picture_tiles.items() if now > until]:
+            del self._picture_tiles[tile]
         if now - self._region_s > REGION_LIFETIME_S:
             self._region = None
         if self.store.has_due_samples(now if is_sensing else math.inf, self._is_urgent):
@@ -147,7 +160,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         for tile in self._list_marking_tiles():
             if is_permitted or tile in self._geometry.versions:
                 self._start_write(now, tile, WriteClass.REGION, math.inf)
-        if self._region is None and not (is_permitted and now >= self._bulk_s):
+        if not (self._region or self._picture_tiles or (is_permitted and now >= self._bulk_s)):
             return
         for tile in self._list_bulk_tiles():
             if self._is_urgent(tile):
@@ -157,12 +170,13 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
 
     def _create_store(self) -> AppearanceStore:
         model = self._context.model.appearance
-        return model.create_store(self._step, self._evidence.estimate_surface)
+        store = model.create_store(self._step, self._evidence.estimate_surface)
+        store.kept_tiles = self._picture_tiles
+        return store
 
     def _is_urgent(self, tile: int) -> bool:
-        return self._region is not None and self._region.contains_tile(
-            self._context.plan.grid, tile
-        )
+        is_in_region = self._region and self._region.contains_tile(self._context.plan.grid, tile)
+        return bool(is_in_region) or tile in self._picture_tiles
 
     def _list_marking_tiles(self) -> list[int]:
         versions, tiles = self._geometry.versions, self.store.trained_tiles

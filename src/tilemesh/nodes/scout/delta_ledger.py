@@ -1,7 +1,7 @@
 """Names a scout's deltas, and records each submission and outcome in its history."""
 
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, Protocol
 
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
@@ -22,10 +22,18 @@ class FrozenDelta:
         return len(self.submit.payload) + self.evidence_bytes + _DELTA_OVERHEAD_BYTES
 
 
+class Attachment(Protocol):
+    """Evidence that is too small for a delta of its own, and travels in any delta of its tile."""
+
+    def extend_payload(self, tile: int, base: TileView, payload: bytes) -> bytes: ...
+    def record_refusal(self, submit: Submit) -> None: ...
+
+
 class DeltaLedger:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._sequence = 0
+        self.attachment: Attachment | None = None
         self.counts = {"acknowledged": 0, "refused": 0}
 
     def create_submit(
@@ -35,6 +43,8 @@ class DeltaLedger:
         self._sequence += 1
         delta_id = DeltaId(context.node_id, context.platform.boot_id, self._sequence)
         model_hash = context.model.model_hash
+        if self.attachment:
+            payload = self.attachment.extend_payload(tile, base, payload)
         return Submit(delta_id, tile, base_version, base.quality, sample_count, model_hash, payload)
 
     def record_submit(
@@ -62,3 +72,5 @@ class DeltaLedger:
         else:
             record_event("refuse", submit.tile, reason=outcome.status.name.lower(), **fields)
             self.counts["refused"] += 1
+            if self.attachment:
+                self.attachment.record_refusal(submit)

@@ -1,20 +1,25 @@
 """Writes a scout's reports of people and its searched floor, as deltas of their tiles.
 
-A report is written as soon as its shard works, and is never shed. Searched floor waits for the
-tablet's permit, as verdicts do, and is dropped if memory is short: it then counts as unsearched.
+A report is written as soon as its shard works, and is never shed. Searched floor travels in any
+delta of its tile. What is left waits for the tablet's permit, as verdicts do, and is dropped if
+memory is short: it then counts as unsearched.
 """
 
 import math
 from dataclasses import dataclass
 from typing import Final
 
+from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.model.field.cell_sets import CellSet
 from tilemesh.model.field.views import TileView
 from tilemesh.model.findings.reports import (
+    MERGE_OPERATIONS,
     PersonReport,
     TileFindings,
     decode_findings,
+    encode_findings,
     merge_findings,
+    read_findings,
 )
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
@@ -22,7 +27,7 @@ from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import DirectoryCopy, ShardDirectory
-from tilemesh.protocol.messages import DeltaId, Outcome, Quality, Status
+from tilemesh.protocol.messages import MAX_PAYLOAD_BYTES, DeltaId, Outcome, Quality, Status, Submit
 
 _LEADER_TIMEOUT_S: Final = 30.0
 """A report waits this long for a leader to be known. An earlier request could start an election
@@ -31,16 +36,12 @@ _QUIET_S: Final = 6.0
 """A tile is written once its searched floor has not grown for this long."""
 _MAX_WAIT_S: Final = 60.0
 """This long after its last frame, a scout no longer waits for a tablet that may be lost."""
-_MIN_GAIN_CELLS: Final = 6
+_MIN_GAIN_CELLS: Final = 8
+_MIN_ATTACHED_CELLS: Final = 3
 _MAX_TILE_COUNT: Final = 192
 _MAX_START_COUNT: Final = 8
 _TILE_BYTES: Final = 350
 _REPORT_BYTES: Final = 350
-
-
-@dataclass(slots=True)
-class _FindingDelta(FrozenDelta):
-    findings: TileFindings
 
 
 @dataclass(slots=True)
@@ -51,7 +52,7 @@ class _Search:
     grown_at: float = -math.inf
 
 
-class FindingWriter(TileWriter[_FindingDelta]):
+class FindingWriter(TileWriter[FrozenDelta]):
     def __init__(
         self,
         context: NodeContext,
@@ -63,7 +64,7 @@ class FindingWriter(TileWriter[_FindingDelta]):
         request_id = context.platform.boot_id // 2  # A draw would change every other mission.
         reader = TileReader(context, directory, versions, Quality.EVIDENCE, 0, request_id)
         super().__init__(context, directory, reader)
-        self._ledger = ledger
+        self._ledger, ledger.attachment = ledger, self
         self._reports: dict[int, tuple[PersonReport, ...]] = {}
         self._searches: dict[int, _Search] = {}
         """The least recently grown first."""
@@ -88,9 +89,8 @@ class FindingWriter(TileWriter[_FindingDelta]):
         has_writes = self._reports or self.list_tiles() or self.list_withheld_deltas()
         return not (has_writes or self._list_search_tiles(math.inf))
 
-    def add_reports(self, reports: list[PersonReport]) -> None:
-        for report in reports:
-            self._add_findings(self._context.plan.grid.find_nearest_tile(report.position), report)
+    def add_report(self, report: PersonReport) -> None:
+        self._add_findings(self._context.plan.grid.find_nearest_tile(report.position), report)
 
     def add_searched_cells(self, now: float, tile_cells: dict[int, CellSet]) -> None:
         """Nothing is kept that was seen from a pose that has proved wrong."""
@@ -104,6 +104,28 @@ class FindingWriter(TileWriter[_FindingDelta]):
                 self._searches[tile] = _Search(search.cells | cells, search.held_cells, now)
         while len(self._searches) > _MAX_TILE_COUNT:
             self.release_memory()
+
+    def extend_payload(self, tile: int, base: TileView, payload: bytes) -> bytes:
+        """Return `payload` with the searched cells that `base` lacks."""
+        if not self._count_gain(tile):
+            return payload
+        self._compare_base(tile, base)
+        search, sections = self._searches[tile], split_sections(payload, Section)
+        findings = read_findings(payload)._replace(searched_cells=search.cells & ~search.held_cells)
+        extended = join_sections(sections | {Section.FINDINGS: encode_findings(findings)})
+        if self._count_gain(tile) < _MIN_ATTACHED_CELLS or len(extended) > MAX_PAYLOAD_BYTES:
+            return payload
+        search.cells, search.held_cells = 0, search.held_cells | search.cells
+        return extended
+
+    def record_refusal(self, submit: Submit) -> None:
+        """The findings of a refused delta are written again, on a newer base."""
+        reports, cells = read_findings(submit.payload)
+        if reports:
+            self._add_findings(submit.tile, *reports)
+        if cells:
+            search = self._searches.setdefault(submit.tile, _Search())
+            search.cells, search.held_cells = search.cells | cells, search.held_cells & ~cells
 
     def release_memory(self) -> bool:
         """Drop the search of the tile that the map lacks least of; return False without any."""
@@ -154,37 +176,32 @@ class FindingWriter(TileWriter[_FindingDelta]):
             if now - search.grown_at >= _QUIET_S and self._count_gain(tile) >= _MIN_GAIN_CELLS
         ]
 
-    def _fit_delta(
-        self, now: float, tile: int, version: int, base: TileView
-    ) -> _FindingDelta | None:
-        held, search = decode_findings(base.findings), self._searches.get(tile, _Search())
-        search.held_cells = held.searched_cells
-        reports = tuple(item for item in self._reports.pop(tile, ()) if item not in held.reports)
-        replaces = self._refused_ids.pop(tile, [])
+    def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> FrozenDelta | None:
+        """The ledger adds the searched floor."""
+        held_reports, replaces = self._compare_base(tile, base), self._refused_ids.pop(tile, [])
+        reports = tuple(item for item in self._reports.pop(tile, ()) if item not in held_reports)
         if not (reports or self._count_gain(tile) >= _MIN_GAIN_CELLS):
             return None
-        findings = TileFindings(reports, search.cells & ~search.held_cells)
-        search.cells, search.held_cells = 0, search.held_cells | search.cells
-        payload = self._context.model.encode_findings(findings)
-        submit = self._ledger.create_submit(tile, version, base, 0, payload)
-        delta = _FindingDelta(submit, base.digest, _REPORT_BYTES * len(reports), findings)
+        payload = self._context.model.encode_findings(TileFindings(reports))
+        delta = FrozenDelta(
+            self._ledger.create_submit(tile, version, base, 0, payload), base.digest, 0
+        )
         self._ledger.record_submit(delta, replaces)
         return delta
 
-    def _record_commit(self, delta: _FindingDelta, version: int) -> None:
+    def _compare_base(self, tile: int, base: TileView) -> tuple[PersonReport, ...]:
+        """Note which cells `base` has as searched, and return its reports."""
+        self._context.platform.charge_operations(MERGE_OPERATIONS)
+        reports, self._searches.get(tile, _Search()).held_cells = decode_findings(base.findings)
+        return reports
+
+    def _record_commit(self, delta: FrozenDelta, version: int) -> None:
         """Nothing depends on it: the next write of the tile reads its base."""
 
-    def _release_evidence(self, delta: _FindingDelta) -> None:
-        """Nothing calls this, since reports are never shed."""
+    def _release_evidence(self, delta: FrozenDelta) -> None:
+        """The payload is all the evidence."""
 
-    def _resolve_delta(self, delta: _FindingDelta, outcome: Outcome) -> None:
-        """The content of a refused delta is written again, on a newer base."""
-        tile, (reports, cells) = delta.submit.tile, delta.findings
+    def _resolve_delta(self, delta: FrozenDelta, outcome: Outcome) -> None:
         self._ledger.record_outcome(delta.submit, outcome)
-        if outcome.status == Status.APPLIED:
-            return
-        self._refused_ids[tile] = [delta.submit.delta_id]
-        if reports:
-            self._add_findings(tile, *reports)
-        search = self._searches.setdefault(tile, _Search())
-        search.cells, search.held_cells = search.cells | cells, search.held_cells & ~cells
+        if outcome.status != Status.APPLIED:
+            self._refused_ids[delta.submit.tile] = [delta.submit.delta_id]

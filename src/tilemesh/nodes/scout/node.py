@@ -167,7 +167,9 @@ class Scout(MeshNode):
     def poll(self, now: float) -> None:
         self._mesh.poll(now)
         self._context.reporter.poll(now)
-        self._findings.add_reports(self._search.poll(now))
+        for report in self._search.poll(now):
+            self._findings.add_report(report)
+            self._appearance.request_picture(now, report.position)
         for writer in (self._findings, self._writer, self._verification, self._appearance):
             if writer.has_replies:
                 writer.process_reply(now)

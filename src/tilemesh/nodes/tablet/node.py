@@ -8,7 +8,7 @@ from typing import Any, Final
 
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.views import TileView
-from tilemesh.model.findings.reports import decode_findings, read_view_findings
+from tilemesh.model.findings.reports import decode_findings, read_findings
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.alert_messages import AlertReceipt, PersonAlert
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
@@ -98,7 +98,7 @@ class Tablet(MeshNode):
         self._reconciler = Reconciler(
             context, self._directory, self._views, self._checkpoint, history, self._copier
         )
-        self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
+        self._priority_tiles = self._requested_priority_tiles = self._feed_tiles = frozenset[int]()
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.operator_state = OperatorState(context, now)
@@ -130,11 +130,12 @@ class Tablet(MeshNode):
         self._people = PersonTable(stored_status.people if stored_status else ())
         for row in rows:  # A checkpoint's views are stored while the node is not running.
             with suppress(MalformedDataError):
-                self._people.add_reports(now, read_view_findings(row.data).reports, is_in_map=True)
+                self._people.add_reports(now, read_findings(row.data).reports, is_in_map=True)
         has_unused_disk = stored_status is None and self._store.has_votes
         if not (self._platform.is_launch_boot and has_unused_disk):
             self._start_resync(now)
         elif context.node_id == TABLET_ID:
+            self._people.owns_first_numbers = not plan.sortie.number
             self.operator_state.client.record_launch(now)
 
     @property
@@ -229,10 +230,14 @@ class Tablet(MeshNode):
             self._store_status(now)
         self._store.sync()
         self._send_receipts(now)
-        if (priority_tiles := self._requested_priority_tiles) is not self._priority_tiles:
+        priority_tiles = self._requested_priority_tiles
+        if is_marked := priority_tiles is not self._priority_tiles:
             self._priority_tiles = priority_tiles
-            self._feed.set_priority_tiles(priority_tiles)
             self._regions.mark_region(now, priority_tiles, self._verifies_floor)
+        picture_tiles = self._people.list_picture_tiles(now, self._layout.grid)
+        if (feed_tiles := priority_tiles | picture_tiles) != self._feed_tiles or is_marked:
+            self._feed_tiles = feed_tiles
+            self._feed.set_priority_tiles(feed_tiles)
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now, self._reconciler.is_restoring(now))

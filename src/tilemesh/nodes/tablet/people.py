@@ -3,10 +3,10 @@
 Reports come from alerts, from views and from the registers, in any order and any number of times.
 A number is claimed by writing the candidate's first report into that number's register. As with a
 block of marker numbers, a claim holds once it is saved and has no sibling. So the holders also keep
-every candidate for a tablet that is wiped, or starts later.
+every candidate for a tablet that is wiped, or starts later. The first numbers need no claim: they
+belong to the boot that started the site's first launch, of which there is only one.
 """
 
-import itertools
 import math
 import statistics
 from collections.abc import Iterable
@@ -19,14 +19,18 @@ from msgspec.structs import replace
 from tilemesh.model.findings.reports import (
     PERSON_RADIUS_M,
     PersonReport,
+    list_person_tiles,
     measure_separation,
     select_reports,
 )
-from tilemesh.protocol.geometry import Vector
+from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.replication.registers.client import RegisterClient
 from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 
 _MAX_CANDIDATE_COUNT: Final = 999
+_FIRST_NUMBER_COUNT: Final = 100
+_PICTURE_S: Final = 120.0
+_MAX_PICTURE_COUNT: Final = 24
 _MAX_REPORT_COUNT: Final = 16
 _MAX_POSE_RADIUS_M: Final = 1.0
 _NUMBER_BYTES: Final = 2
@@ -55,6 +59,7 @@ class PersonTable:
     def __init__(self, candidates: Iterable[PersonCandidate] = ()) -> None:
         self.candidates = list(candidates)
         """In the order of arrival. None is ever removed."""
+        self.owns_first_numbers = False
         self._read_ids: set[bytes] = set()
         self._claims: dict[int, int] = {}
         """By index into `candidates`, the number that this boot has claimed."""
@@ -65,6 +70,12 @@ class PersonTable:
     ) -> None:
         for report in reports:
             self._add_report(now, report, is_in_map)
+
+    def list_picture_tiles(self, now: float, grid: TileGrid) -> set[int]:
+        """Return the newest candidates' tiles, whose colours the feed should not hold back."""
+        newest = self.candidates[-_MAX_PICTURE_COUNT:]
+        recent = [candidate for candidate in newest if now < candidate.listed_at + _PICTURE_S]
+        return {tile for c in recent for tile in list_person_tiles(grid, c.anchor.position)}
 
     def exchange_numbers(
         self, now: float, client: RegisterClient, writer: Writer, *, is_directing: bool
@@ -91,7 +102,8 @@ class PersonTable:
             self.candidates[index] = replace(candidate, reports=reports, is_in_map=is_in_map)
         elif len(self.candidates) < _MAX_CANDIDATE_COUNT:
             index = len(self.candidates)
-            self.candidates.append(PersonCandidate(report, (report,), now, None, is_in_map))
+            number = index + 1 if self.owns_first_numbers and index < _FIRST_NUMBER_COUNT else None
+            self.candidates.append(PersonCandidate(report, (report,), now, number, is_in_map))
         return index
 
     def _find_candidate(self, report: PersonReport) -> int | None:
@@ -145,7 +157,7 @@ class PersonTable:
 
     def _find_last_number(self, registers: Registers) -> int:
         claimed = (int.from_bytes(key[1:]) for key in registers.list_keys(Namespace.PERSON_NUMBER))
-        return max(itertools.chain([0], claimed, (c.number or 0 for c in self.candidates)))
+        return max([_FIRST_NUMBER_COUNT, *claimed, *(c.number or 0 for c in self.candidates)])
 
 
 def _list_values(registers: Registers, number: int) -> set[bytes]:

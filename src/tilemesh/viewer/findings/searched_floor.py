@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.model.field.cell_sets import convert_to_mask
-from tilemesh.model.findings.reports import read_view_findings
+from tilemesh.model.findings.reports import read_findings
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, get_tile_slices
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, FloorPlan, list_source_tiles
@@ -20,7 +20,7 @@ def mark_searched_pixels(grid: TileGrid, snapshot: Snapshot, plan: FloorPlan) ->
     """Only walkable pixels can be searched."""
     is_searched = np.zeros(np.multiply(grid.shape, TILE_CELLS), np.bool_)
     for view in filter(None, map(snapshot.views.get, list_source_tiles(grid, plan.floor))):
-        if cells := read_view_findings(view.data).searched_cells:
+        if cells := read_findings(view.data).searched_cells:
             is_searched[get_tile_slices(grid, view.tile)] = convert_to_mask(cells).reshape(
                 TILE_CELLS
             )
