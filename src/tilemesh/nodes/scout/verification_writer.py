@@ -29,9 +29,11 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.pose_error import UNCERTAINTY_UNIT_M, PoseError, PoseState
 
 _INTERVAL_S: Final = 9.0
+_PERMITTED_INTERVAL_S: Final = 4.0
 _REQUESTED_INTERVAL_S: Final = 3.0
 """Between two checks of one tile."""
 _MIN_GAIN_PIXELS: Final = 10
+_MIN_PERMITTED_GAIN_PIXELS: Final = 5
 _MIN_REQUESTED_GAIN_PIXELS: Final = 1
 _MIN_DOUBTED_PIXELS: Final = 4
 """Two scouts often disagree on single pixels beside a wall, or on a slight step."""
@@ -105,6 +107,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         self._untargeted_tiles: set[int] = set()
         """Of the scout's area: those whose read has not started, and not ended."""
         self._shift_count, self._sensed_at = 0, -math.inf
+        self._is_air_idle = False
+        """The site is small, and its map has stopped growing."""
         self._collect_until = math.inf if has_spare_air_time(context.plan) else -math.inf
 
     @property
@@ -171,6 +175,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
 
     def start_writes(self, now: float, has_permit: bool) -> None:
         self._check_pose()
+        self._is_air_idle = has_permit and has_spare_air_time(self._context.plan)
         if has_permit:
             self._collect_until = max(self._collect_until, now + _COLLECTION_S)
         may_write = has_permit or has_spare_air_time(self._context.plan)
@@ -211,7 +216,9 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         return WriteClass.REGION if self._is_urgent(tile) else WriteClass.VERIFICATION
 
     def _get_interval_s(self, tile: int) -> float:
-        return _REQUESTED_INTERVAL_S if tile in self._requested_tiles else _INTERVAL_S
+        if tile in self._requested_tiles:
+            return _REQUESTED_INTERVAL_S
+        return _PERMITTED_INTERVAL_S if self._is_air_idle else _INTERVAL_S
 
     def _start_read(self, now: float, tile: int) -> bool:
         write_class = self._get_write_class(tile)
@@ -220,8 +227,9 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         return tile in self
 
     def _is_worth_writing(self, tile: int, verdicts: Verdicts, held_gains: Bytes) -> bool:
-        is_requested = tile in self._requested_tiles
-        min_gain = _MIN_REQUESTED_GAIN_PIXELS if is_requested else _MIN_GAIN_PIXELS
+        min_gain = _MIN_PERMITTED_GAIN_PIXELS if self._is_air_idle else _MIN_GAIN_PIXELS
+        if tile in self._requested_tiles:
+            min_gain = _MIN_REQUESTED_GAIN_PIXELS
         return _count_gain(verdicts.values, held_gains) >= min_gain
 
     def _check_tile(self, now: float, tile: int) -> bool:
