@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from testbed.localization.flights import FULL_SENSOR, LARGE_FLOORS, displace_scout
+from testbed.localization.map_matches import displace_frame
 from testbed.nodes.poses import (
     DISPLACEABLE_ODOMETRY,
     displace_odometry,
@@ -14,6 +15,8 @@ from testbed.nodes.poses import (
     list_write_times,
     measure_pose_error,
 )
+from testbed.viewer.freshness import read_status
+from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.nodes.point_exchange import PointOffer
 from tilemesh.protocol.messages import ReadRequest
 from tilemesh.protocol.mission import TABLET_ID
@@ -44,6 +47,37 @@ def test_lost_scout_writes_nothing_until_it_has_found_itself(start_swarm):
     assert swarm.get_node(scout).get_status()["samples"]["shed"] > 0
     swarm.run_for(15)
     assert not list_unverified_scouts(swarm)
+
+
+def test_error_radius_covers_what_a_scout_wrote_before_it_noticed_a_turn(start_swarm, monkeypatch):
+    """The checks are blind for 8 s, as when no wall is in sight."""
+    swarm = start_swarm(*FULL_SENSOR, *LARGE_FLOORS, *DISPLACEABLE_ODOMETRY, "duration_s=120")
+    scout, start_s = swarm.scout_ids[0], 30
+    name = swarm.plan.get_node_name(scout)
+    swarm.run_for(start_s)
+    pivot = np.array(swarm.get_node(scout)._context.platform.get_position())
+    correct_frame = CorrectedPlatform.correct_frame
+
+    def correct_turned_frame(platform, now, frame):
+        if platform is not swarm.get_node(scout)._context.platform:
+            return correct_frame(platform, now, frame)
+        turned = displace_frame(frame, pivot, 0, 5)
+        if now < start_s + 8:
+            platform.localizer._gap_detector.check_frame(now, tuple(turned.position))
+            return turned
+        return correct_frame(platform, now, turned)
+
+    monkeypatch.setattr(CorrectedPlatform, "correct_frame", correct_turned_frame)
+    swarm.wait_until(lambda: not is_verified(swarm, scout))
+    records = [r for r in swarm.read_history("submit") if r["node"] == name and r["sample_count"]]
+    tiles = {record["tile"] for record in records if record["first_seen_s"] > start_s}
+    swarm.drain()
+    radii_m = read_status(swarm)["tile_uncertainties_m"]
+    centers = swarm.plan.grid.compute_tile_centers()
+    errors_m = math.radians(5) * np.linalg.norm((centers - pivot)[:, :2], axis=1)
+    assert max(errors_m[list(tiles)]) > 0.4
+    assert all(radii_m[tile] >= errors_m[tile] for tile in tiles)
+    assert np.median(radii_m) <= 0.15
 
 
 def test_scout_keeps_its_samples_while_a_collapse_may_explain_its_conflicts(start_swarm):

@@ -8,7 +8,7 @@ unless the walls refute a jump that was merely suspected.
 import math
 from collections.abc import Sequence
 from dataclasses import replace
-from typing import Any, Final, Literal
+from typing import Any, Final, Literal, NamedTuple
 
 import numpy as np
 
@@ -29,6 +29,7 @@ from tilemesh.localization.motion_check import MotionCheck
 from tilemesh.localization.planes import Doubles
 from tilemesh.localization.pose_filter import JITTER, STATE_SIZE, YAW, YAW_RATE
 from tilemesh.localization.pose_verifier import Match, PoseVerifier
+from tilemesh.localization.scan_matching import PoseShift
 from tilemesh.localization.step_predictor import StepPredictor, SuspectedJump
 from tilemesh.localization.wall_check import WallCheck
 from tilemesh.model.field.layout import DIRECTION_COUNT
@@ -96,6 +97,13 @@ _DRIFTED_MAP_FACTOR: Final = 2
 """Of those two, unless the map's writers had exact odometry."""
 
 
+class Displacement(NamedTuple):
+    """The poses from `start_s` on were wrong, and `shift` corrects them."""
+
+    start_s: float
+    shift: PoseShift
+
+
 class Localizer:
     """Leaves poses unchanged until the odometry is likely to drift, or has proved displaced."""
 
@@ -143,6 +151,8 @@ class Localizer:
         """Before the latest discontinuity, the pose was right until this time."""
         self.shift_count = 0
         """How often the pose has proved to be another, which invalidates the earlier samples."""
+        self.displacement: Displacement | None = None
+        """Of the latest match, if it moved a pose that had been verified."""
         self.correction_m, self.correction_rad = np.zeros(3), 0.0
         """What to add to the odometry's position and yaw."""
         self.drift_probability = self._drift.drift_probability
@@ -532,6 +542,8 @@ class Localizer:
         is_exact = self._odometry == "exact"
         is_anchored = self._start == "surveyed" or (is_exact and self._start == "restart")
         self.shift_count += match.is_moved or not self._was_always_right
+        is_displaced = match.is_moved and self._doubt_s > -math.inf
+        self.displacement = Displacement(self._doubt_s, match.shift) if is_displaced else None
         self._end_verification()
         if match.is_moved or self._heading_check.is_alert:
             self._heading_check.clear_headings()

@@ -5,6 +5,7 @@ from typing import Final, Protocol
 
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.scout.late_errors import RecentWrites
 from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
 
 _DELTA_OVERHEAD_BYTES: Final = 600
@@ -35,6 +36,7 @@ class DeltaLedger:
         self._sequence = 0
         self.attachment: Attachment | None = None
         self.counts = {"acknowledged": 0, "refused": 0}
+        self.recent_writes = RecentWrites()
 
     def create_submit(
         self, tile: int, base_version: int, base: TileView, sample_count: int, payload: bytes

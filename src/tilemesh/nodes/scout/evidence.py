@@ -232,6 +232,7 @@ class Evidence:
         submit = self.ledger.create_submit(
             tile, base_version, base, fitted.sample_count, fitted.payload
         )
+        self.ledger.recent_writes.record_write(tile, min(origin.last_seen_s, context.observed_s))
         packed = pack_samples(samples, context.platform.charge_operations)
         is_unknown = (base.codes.cells == CELL_UNKNOWN) & (samples.free_cells == 0)
         is_unknown[samples.patches["key"] // PATCH_COUNT % CELL_COUNT] = False

@@ -2,6 +2,8 @@
 
 A tile is written at once only if the tablet has requested it, or if the scout contradicts verified
 floor. The rest waits for the tablet's permit, as appearance does, unless the site is small.
+
+A delta without verdicts raises the error radius of a tile that was written from a wrong pose.
 """
 
 import math
@@ -49,6 +51,7 @@ _MAX_SPARE_AIR_TIME_S: Final = 1.0
 _MAX_KNOWN_TILE_COUNT: Final = 48
 _TILE_BYTES: Final = 300
 _BLANK_VIEW: Final = TileView(Quality.EVIDENCE, BLANK_CODES)
+_NO_VERDICTS: Final = Verdicts(np.zeros(layer.SHAPE, np.uint8), 1, 1)
 
 
 @dataclass(slots=True)
@@ -102,6 +105,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         self._tiles: dict[int, _Tile] = {}
         self._held_gains: dict[int, Bytes] = {}
         """By tile, `_mark_gains` of what the map holds or has been sent."""
+        self._late_radii_m: dict[int, float] = {}
+        """By tile, the error radius of earlier deltas, until the map has it."""
         self._requested_tiles: set[int] = set()
         self._unread_tiles: set[int] = set()
         self._untargeted_tiles: set[int] = set()
@@ -115,6 +120,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
     def nbytes(self) -> int:
         deltas = (*self.list_deltas(), *self.list_withheld_deltas())
         tile_count = len(self._tiles) + len(self._requested_tiles) + len(self._unread_tiles)
+        tile_count += len(self._late_radii_m)
         return (
             super().nbytes
             + self._directory.nbytes
@@ -126,7 +132,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
 
     @property
     def is_drained(self) -> bool:
-        return not (self._tiles or self.list_tiles() or self.list_withheld_deltas())
+        has_tiles = self._tiles or self._late_radii_m or self.list_tiles()
+        return not (has_tiles or self.list_withheld_deltas())
 
     def add_frame(self, now: float, frame: SensorFrame, is_memory_low: bool) -> None:
         """Short of memory, a scout opens no page that it would have to close at once.
@@ -180,6 +187,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
             self._collect_until = max(self._collect_until, now + _COLLECTION_S)
         may_write = has_permit or has_spare_air_time(self._context.plan)
         may_write |= now - self._sensed_at >= _MAX_WAIT_S
+        for tile in sorted(self._late_radii_m):
+            self._start_read(now, tile)
         for tile in sorted(self._unread_tiles):
             if not (may_write or tile in self._requested_tiles) or self._start_read(now, tile):
                 self._unread_tiles.discard(tile)
@@ -202,6 +211,10 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         if localizer is None:
             return False
         is_trusted = self._context.platform.pose_state is PoseState.VERIFIED
+        if localizer.shift_count != self._shift_count and localizer.displacement:
+            grid, writes = self._context.plan.grid, self._ledger.recent_writes
+            for tile, radius_m in writes.compute_radii(grid, localizer.displacement).items():
+                self._late_radii_m[tile] = max(radius_m, self._late_radii_m.get(tile, 0))
         if not is_trusted or localizer.shift_count != self._shift_count:
             self.store.clear()
             self._tiles.clear()
@@ -210,7 +223,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
 
     def _is_urgent(self, tile: int) -> bool:
         entry = self._tiles.get(tile)
-        return tile in self._requested_tiles or bool(entry and entry.is_contradicted)
+        is_contradicted = tile in self._late_radii_m or bool(entry and entry.is_contradicted)
+        return is_contradicted or tile in self._requested_tiles
 
     def _get_write_class(self, tile: int) -> WriteClass:
         return WriteClass.REGION if self._is_urgent(tile) else WriteClass.VERIFICATION
@@ -250,6 +264,8 @@ class VerificationWriter(TileWriter[FrozenDelta]):
 
     def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> FrozenDelta | None:
         self._check_pose()
+        if radius_m := self._late_radii_m.get(tile):
+            return self._create_delta(tile, version, base, _NO_VERDICTS, _Tile(now, radius_m))
         held, verdicts = layer.unpack_values(base.verification), self.store.get_verdicts(tile)
         entry, held_gains = self._tiles.get(tile), _mark_gains(held)
         self.store.skip_verified_pixels(tile, layer.mark_verified(held))
@@ -268,6 +284,12 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         if not (is_due or self._is_worth_writing(tile, verdicts, held_gains)):
             return None
         verdicts = verdicts._replace(values=verdicts.values * (verdicts.values != held))
+        self._ledger.recent_writes.record_write(tile, self._context.observed_s)
+        return self._create_delta(tile, version, base, verdicts, entry)
+
+    def _create_delta(
+        self, tile: int, version: int, base: TileView, verdicts: Verdicts, entry: _Tile
+    ) -> FrozenDelta:
         pose_error = PoseError.from_radius(entry.uncertainty_m)
         payload = self._context.model.encode_verdicts(verdicts, pose_error)
         submit = self._ledger.create_submit(tile, version, base, 0, payload)
@@ -285,9 +307,14 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         """The verdicts of a refused delta are written again, on a newer base."""
         submit = delta.submit
         self._ledger.record_outcome(submit, outcome)
-        if outcome.status != Status.APPLIED:
-            decoded = self._context.model.decode_delta(submit.payload, _BLANK_VIEW)
-            assert decoded.verdicts
+        if outcome.status == Status.APPLIED and submit.tile not in self._late_radii_m:
+            return
+        decoded = self._context.model.decode_delta(submit.payload, _BLANK_VIEW)
+        assert decoded.verdicts
+        if outcome.status == Status.APPLIED:
+            if decoded.pose_error >= PoseError.from_radius(self._late_radii_m[submit.tile]):
+                del self._late_radii_m[submit.tile]
+        elif decoded.verdicts.values.any():
             self.store.add_closed_verdicts(submit.tile, decoded.verdicts)
             entry = self._tiles.setdefault(submit.tile, _Tile(-math.inf))
             entry.is_contradicted, entry.replaces = True, submit.delta_id
