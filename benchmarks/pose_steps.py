@@ -12,7 +12,7 @@ from collections import Counter
 import numpy as np
 
 from benchmarks.exploration import create_world
-from testbed.localization.pose_steps import count_outcomes, list_flights
+from testbed.localization.pose_steps import TIMEOUT_FRAMES, count_outcomes, list_flights
 
 
 def main():
@@ -21,6 +21,7 @@ def main():
     parser.add_argument("--set", action="append", default=[], dest="overrides")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1])
     parser.add_argument("--until-s", type=float, default=80)
+    parser.add_argument("--timeout-frames", type=int, default=TIMEOUT_FRAMES)
     arguments = parser.parse_args()
     for name in arguments.scenarios:
         counts = Counter()
@@ -30,7 +31,8 @@ def main():
                 np.random.default_rng(seed),
             )
             for flight in list_flights(world, arguments.until_s):
-                counts.update(count_outcomes(world.create_mission_plan(b""), flight, random))
+                plan, frame_count = world.create_mission_plan(b""), arguments.timeout_frames
+                counts.update(count_outcomes(plan, flight, random, timeout_frames=frame_count))
         print(f"{name}: {dict(counts)}", flush=True)
 
 

@@ -11,7 +11,7 @@ Drift correction and lost scouts.
 | [straight-walls-and-lost-scouts](decisions/straight-walls-and-lost-scouts.md) | Mix in a filter with exactly straight walls, and give a lost scout no timeout |
 | [small-turns](decisions/small-turns.md) | Notice a small turn from the azimuths of walls that two frames both see (replaced by pose-steps) |
 | [field-hardware](decisions/field-hardware.md) | Change nothing for drift, since the mesh binds and no scout stays lost |
-| [pose-steps](decisions/pose-steps.md) | Find a step from paired wall surfels, and from the commanded flight |
+| [pose-steps](decisions/pose-steps.md) | Find a step from paired wall surfels, the commanded flight and the walls' headings, and raise the radius of what was written meanwhile |
 | [rivals](decisions/rivals.md) | Compare every floor and the nearby bays, and let two scouts verify a floor only by shared objects |
 | [unique-matches](decisions/unique-matches.md) | A match must beat the other floors, by the raw depth images |
 | [verify-before-writing](decisions/verify-before-writing.md) | A pose is unverified until the map confirms it |

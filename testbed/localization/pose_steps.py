@@ -63,7 +63,7 @@ def is_error_noticed(localizer, flight, offset_m, yaw_deg):
     return not localizer.is_verified or (error_m < MAX_ERROR_M and error_deg < MAX_ERROR_DEG)
 
 
-def count_outcomes(plan, flight, random, errors=ERRORS):
+def count_outcomes(plan, flight, random, errors=ERRORS, timeout_frames=TIMEOUT_FRAMES):
     """A flight ends at its first landing or false alarm."""
     odometry, counts = plan.navigation.odometry, Counter(flights=1)
     localizer = Localizer(plan.grid, plan.floor_levels_m, 1, odometry=odometry)
@@ -71,12 +71,12 @@ def count_outcomes(plan, flight, random, errors=ERRORS):
     flight = flight[: gaps[0] + 1] if len(gaps) else flight
     for index, (t, frame, position, waypoint) in enumerate(flight):
         is_due = index and index % ERROR_INTERVAL_FRAMES == 0 and localizer.is_verified
-        if is_due and index + TIMEOUT_FRAMES < len(flight):
+        if is_due and index + timeout_frames < len(flight):
             counts["errors of each kind"] += 1
             for distance_m, yaw_deg in errors:
                 azimuth, sign = random.uniform(0, math.tau), random.choice((-1, 1))
                 offset_m = distance_m * np.array([math.cos(azimuth), math.sin(azimuth), 0])
-                rest = flight[index : index + TIMEOUT_FRAMES]
+                rest = flight[index : index + timeout_frames]
                 counts[f"missed {distance_m} m and {yaw_deg} degrees"] += not is_error_noticed(
                     copy.deepcopy(localizer), rest, offset_m, sign * yaw_deg
                 )

@@ -30,11 +30,11 @@ def test_every_step_of_half_a_metre_and_five_degrees_is_noticed(settings):
 
 
 @pytest.mark.parametrize("settings", [(), DRIFT, ("swarm.navigation=explore",)])
-def test_every_turn_of_five_degrees_is_noticed(settings):
+def test_every_turn_of_five_degrees_is_noticed_within_20_s(settings):
     world, random = build_flight_world(*NOISE, *settings, "seed=52"), np.random.default_rng(0)
     plan, counts = world.create_mission_plan(b""), Counter()
     for flight in list_flights(world, 110):
-        counts.update(count_outcomes(plan, flight, random, errors=[(0, 5)]))
+        counts.update(count_outcomes(plan, flight, random, errors=[(0, 5)], timeout_frames=40))
     assert counts["errors of each kind"] >= 6
     assert counts["missed 0 m and 5 degrees"] == counts["false alarms"] == 0
     assert counts["unverified frames"] < 0.02 * counts["frames"]
@@ -58,6 +58,18 @@ def test_wing_at_a_small_angle_is_suspected_only_until_an_earlier_wall_is_seen_a
     states = list_suspicions([10] * 6 + [15] * 4 + [10] * 4 + [15] * 8)
     assert states[9] is not None
     assert states[13:] == [None] * 9
+
+
+def test_yaw_drift_among_noisy_walls_raises_no_suspicion():
+    """Narrow columns say little for 40 s, while the yaw drifts by 2 degrees a minute."""
+    random, check, wall = np.random.default_rng(0), HeadingCheck(), np.zeros(1, PLANE_DTYPE)
+    for t in np.arange(0, 600, 0.5):
+        sigma_rad = np.radians(4 if t % 50 > 10 else 0.2)
+        azimuth_rad = np.radians(t / 30) + random.normal(0, sigma_rad)
+        wall["normal"] = np.cos(azimuth_rad), np.sin(azimuth_rad), 0
+        wall["azimuth_variance"] = sigma_rad**2 / 4
+        check.check_walls(t, wall, np.radians(0.5))
+        assert check.suspected_s is None
 
 
 def test_walls_without_a_common_azimuth_raise_no_suspicion():

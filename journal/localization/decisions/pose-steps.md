@@ -41,6 +41,43 @@ Omitting thin level surface too made a slab's edge raise an alarm with 16 x 12 p
   localizer is 2 kB smaller than before. The memory test also seemed to find 43 kB unaccounted. Those were attribute names in CPython's type cache,
   which Numba's dispatch fills. The test now clears that cache, and allows no excess.
 
+## Turns, from the walls' headings
+
+The wall check needs a wall on both sides of the turn, and left a third of the turns of 5 degrees unnoticed. The *heading check* remembers up to six azimuths of tall planes, modulo a right angle.
+For each turn of 3 to 20 degrees it sums the log-likelihood ratio of every frame's planes, and stops each sum at 0. Three frames in favour make the scout unverified, but not lost. A wall at an old azimuth
+ends that, and then the new azimuth is remembered too, so a wing at a small angle costs one suspicion. The check is off while under 70% of the frames agree with a heading, as in a round room.
+
+`experiments/suspected_turns.patch` had the same idea, and failed for two reasons. Its surfels included parked cars, and their azimuths have 4 degrees of noise. And it needed six suitable frames
+among the last 16, whereas a heading lasts. The filter's planes are already extracted and classified, so the check costs 20,000 operations a frame.
+
+Errors that are unnoticed after 10 s, as turns of 5° and as 0.3 m with 3°. Other seeds guided the design. The open floors are three of `field` and of `field-hardware`, with 48 flights.
+
+| Code | Eleven settings, of 318 | Unverified sound frames, of 16,973 | Open floors, of 288 | Unverified, of 12,060 |
+|---|---|---|---|---|
+| Before | 94; 61 | 3 | 186; 138 | 0 |
+| First version | 12; 17 | 23 | | |
+| Kept | 12; 22 | 3 | 39; 80 | 0 |
+| Kept, after 30 s | 1; 4 of 198 | | 3; 22 of 238 | |
+
+The first version found more, but suspected 3 of 24 sound flights under `field-hardware`'s drift. Each of these changes removed false suspicions on the tuning seed:
+
+| Cause | Change | Sound flights suspected, of 24 with drift and 24 without |
+|---|---|---|
+| | First version | 3; 0 |
+| A noisy column renewed a heading without moving it, so the heading lagged behind the drift | Sightings are weighted by their variance, and so is the time since which the yaw may have drifted | 1; not run |
+| Columns scatter twice as far as their fits say | Four times the fit's variance | 0; 1 |
+| Columns pulled a heading 2.7° off, and weak evidence against it added up for 20 s | A lower drift in the weights, and a cost of 0.3 for each frame | 0; 0 |
+
+On that seed they raised the turns that `field` misses for 10 s from 21 to 34 of 144. Without columns, a wide hall missed 6 of 32 instead of 2.
+
+At 3 degrees a minute, three times the sigma of `field-hardware`, a synthetic flight among noisy columns was still suspected once in ten minutes.
+
+## The radius of what was written meanwhile
+
+Some deltas leave between an error and its detection, and merged evidence never moves. Widening every radius by 5 degrees times the way since the last wall would cover them, but it would erode
+the verified floor of every open hall. So the radius is raised afterwards. A scout keeps its last 96 writes, each with the time of its last frame. When a match moves a pose that had been verified, each tile with
+a frame since the doubt began gets a delta without content, whose radius is the largest displacement of the tile's corners. A scout that is destroyed or never matches again raises nothing.
+
 ## What cannot be decided
 
 Take two worlds. In one the drone flies the path p, and its odometry is right. In the other it flies p - e(t), and its odometry has the error e(t).
@@ -49,5 +86,5 @@ nothing is left to differ. That holds for a slow slide, and under an autopilot f
 `unconstrained_azimuth_deg`, and the tile's card as its unconstrained axis.
 
 A turn without a jump is decidable only from a wall that is seen before and after it: walls that differ in azimuth may be a bent building.
-Treating such a difference as a suspicion is `experiments/suspected_turns.patch`. With three frames on each side it left 76 of the 95 turns unnoticed, and
+So the heading check only suspects it. The first attempt at that is `experiments/suspected_turns.patch`. With three frames on each side it left 76 of the 95 turns unnoticed, and
 suspected one sound flight. With two it left about 60% as many, but sound scouts were unverified in up to a quarter of their frames, probably because of parked cars. It was not kept.

@@ -54,4 +54,11 @@ surface that the map already has is not written again.
   B equals A in all that it has seen. Frames, odometry and map are the same. Refusing both would stop every restarted scout until the whole building is mapped.
   The scout requires 150 m² of agreement instead, and the error must equal the building's period to 0.15 m.
 - **A mapped bay over 12 m away** is decidable by reading the whole floor, 256 tiles in `field`, which is not done. It passes only if the scout has no
-  features, the nearer bays differ, and that one does not.
+  features, the nearer bays differ, and that one does not. A vote over the floor needs 260 kB at `field`'s size, and in a garage every column is a peak that takes seven more reads. It would still omit
+  a bay that is turned by a right angle. A bound from the scout's last reported position would be cheaper, and was not tried.
+
+## Restarts with a reset clock
+
+A boot counted as the launch if the clock showed under 5 s of flight. A board without a real-time clock shows that after every restart, so its scout counted as launched from an unsurveyed position,
+and such scouts never verify each other. If all restarted before the first write, the map never started (`testbed.faults.search --seeds 9510002`). The coarse sensor, which had been blamed, was not the cause.
+A drone that boots in flight away from the entrance now counts as restarted. The price: autopilots that take off from one wrong position before their nodes boot can verify each other, as they already could after 5 s.

@@ -110,3 +110,20 @@ distance plus one step, and a view that is 8 cm low and a pose that is low leave
 **The notice** compares two views of a tile. A threshold of one GEOMETRY step announced 2 to 4 false areas in `field-demo` and dozens in `field`, since the code of a whole plane flips when a neighbour is added.
 With the sum of both views' steps there were none in those runs, but 0.1 m shows only between FULL views. On the new seeds, 29 of 39 faces were announced, and one of 16 runs had a false notice of 5 m².
 Sending the replica's replaced cells with each view would be exact, for a byte a view.
+
+## What the missing shares are
+
+The figure above counts only surface past the middle of the move. For floor that has sunk by 0.1 m, in 12 faces of six seeds, the whole area after 60 s was:
+
+| Where the tablet has it | Share |
+|---|---|
+| Past the middle of the move | 0.66 |
+| Lowered by 25 to 50 mm | 0.11 |
+| Within 25 mm of the old height | 0.05 |
+| Nowhere: retracted, and not yet added again | 0.17 |
+
+So 5% is the old floor, and nothing is off by more than 0.1 m, which is within the least error radius of 0.15 m. The gaps probably come from the pit's sides, which vote for a hole. Replacing sunken patches
+despite such votes gave 0.69 against 0.66, which is within the spread, and was not kept. Under drift, 18 further faces had a mean of 0.96, and 0.84 at worst.
+
+**A false notice.** In `field-demo`, a ceiling's code went from 1328 to 1424 and later to 1376. A GEOMETRY code follows its neighbours', so it can be 42 units off on either side, and a small replacement flipped it by two steps.
+Between two such views, a notice now needs more than that.

@@ -15,23 +15,35 @@ from tilemesh.model.kernel import Records
 OPERATIONS: Final = 20_000
 _RIGHT_ANGLE: Final = math.pi / 2
 _TURNS_RAD: Final = np.radians(np.outer((-1, 1), np.arange(3, 21))).ravel()
-_MAX_SIGMA_RAD: Final = math.radians(3)
+_VARIANCE_FACTOR: Final = 4
+"""The azimuths of narrow planes scatter about twice as far as their fits say."""
+_MAX_SIGMA_RAD: Final = math.radians(5)
 """Of a wall's azimuth in one frame."""
 _ROUGHNESS_RAD: Final = math.radians(0.4)
-_YAW_RATE_RAD_S: Final = math.radians(2) / 60
+_YAW_RATE_RAD_S: Final = math.radians(3) / 60
+_TYPICAL_YAW_RATE_RAD_S: Final = math.radians(1) / 60
+"""The first bounds a heading's error, and the second weighs its sightings."""
 _OUTLIER_DENSITY: Final = 0.3 / _RIGHT_ANGLE
+_FRAME_COST: Final = 0.3
+"""All frames share the error of a heading, so weak evidence must not add up."""
 _MAX_FRAME_SCORE: Final = 4.0
 _MIN_SCORE: Final = 9.0
 """Log-likelihood ratios of a turn against none. A suspicion takes three frames."""
 _GATE: Final = 2.5
 """In standard deviations."""
-_MIN_GAIN: Final = 0.1
 _MAX_HEADING_COUNT: Final = 6
 _MIN_SIGHTING_COUNT: Final = 3
 _SHARE_GAIN: Final = 0.1
 _MIN_AGREEING_SHARE: Final = 0.7
 """Of the recent frames. Below it, the walls have no common azimuths, as in a round room."""
-_HEADING_DTYPE: Final = np.dtype([("azimuth", float), ("count", int), ("seen_s", float)])
+_HEADING_DTYPE: Final = np.dtype(
+    [
+        ("azimuth", float),
+        ("variance", float),
+        ("count", int),
+        ("seen_s", float),  # The weighted mean time of its sightings, since which the yaw drifts.
+    ]
+)
 
 
 def _wrap_angles(angles_rad: Doubles) -> Doubles:
@@ -49,7 +61,8 @@ class HeadingCheck:
         self._scores = np.zeros(len(_TURNS_RAD))
         self._agreeing_share = 1.0
         self._agreed_s = -math.inf
-        self._suspected_azimuths = np.zeros(0)
+        self._suspected_wall = 0.0, 0.0
+        """The azimuth and the variance of the wall that completed the suspicion."""
         self.suspected_s: float | None = None
         """While a turn is suspected, the time of the last frame that showed none."""
 
@@ -63,25 +76,25 @@ class HeadingCheck:
 
     def check_walls(self, now: float, walls: Records, tilt_rad: float) -> None:
         """`walls` are the planes of one frame, and `tilt_rad` is its attitude noise."""
-        walls = walls[2 * walls["azimuth_variance"] < _MAX_SIGMA_RAD**2]
+        walls = walls[_VARIANCE_FACTOR * walls["azimuth_variance"] < _MAX_SIGMA_RAD**2]
         if not len(walls):
             return
         azimuths = np.arctan2(walls["normal"][:, 1], walls["normal"][:, 0])
-        variances = 2 * walls["azimuth_variance"] + _ROUGHNESS_RAD**2 + tilt_rad**2
+        variances = _VARIANCE_FACTOR * walls["azimuth_variance"] + _ROUGHNESS_RAD**2 + tilt_rad**2
         self._update_scores(now, azimuths, variances)
         if self.suspected_s is None and self._scores.max() > _MIN_SCORE:
-            self.suspected_s, self._suspected_azimuths = self._agreed_s, azimuths
+            self.suspected_s = self._agreed_s
+            self._suspected_wall = float(azimuths[variances.argmin()]), float(variances.min())
         elif not self.is_alert:
-            if self.suspected_s is not None:  # Those walls are truly at another angle.
-                for azimuth in self._suspected_azimuths.tolist():
-                    self._add_heading(now, azimuth, _MIN_SIGHTING_COUNT)
+            if self.suspected_s is not None:  # That wall is truly at another angle.
+                self._add_heading(now, *self._suspected_wall, _MIN_SIGHTING_COUNT)
             self.suspected_s, self._agreed_s = None, now
             self._update_headings(now, azimuths, variances)
 
     def _compute_variances(self, now: float, headings: Records, variances: Doubles) -> Doubles:
         """Return the variance of each wall's residual to each of `headings`."""
         drifts_rad = _YAW_RATE_RAD_S * (now - headings["seen_s"])
-        return np.asarray(variances[:, None] * (1 + 1 / headings["count"]) + drifts_rad**2)
+        return np.asarray(variances[:, None] + headings["variance"] + drifts_rad**2)
 
     def _update_scores(self, now: float, azimuths: Doubles, variances: Doubles) -> None:
         headings = self._headings[self._headings["count"] >= _MIN_SIGHTING_COUNT]
@@ -92,7 +105,7 @@ class HeadingCheck:
         residuals = _wrap_angles(azimuths[:, None] - headings["azimuth"] - turns_rad)
         densities = np.exp(-(residuals**2) / variances / 2) / np.sqrt(math.tau * variances)
         likelihoods = np.log(densities.max(axis=2) + _OUTLIER_DENSITY).sum(axis=1)
-        ratios = np.minimum(likelihoods[1:] - likelihoods[0], _MAX_FRAME_SCORE)
+        ratios = np.minimum(likelihoods[1:] - likelihoods[0] - _FRAME_COST, _MAX_FRAME_SCORE)
         self._scores = (self._scores + ratios).clip(0, _MIN_SCORE + _MAX_FRAME_SCORE)
 
     def _update_headings(self, now: float, azimuths: Doubles, variances: Doubles) -> None:
@@ -104,12 +117,18 @@ class HeadingCheck:
         indices = (is_near * headings["count"]).argmax(axis=1) if len(headings) else None
         for index, heading in enumerate(headings):
             if (is_own := is_near[:, index] & (indices == index)).any():
-                heading["count"], heading["seen_s"] = heading["count"] + 1, now
-                residual = np.average(residuals[is_own, index], weights=1 / variances[is_own])
-                heading["azimuth"] += max(1 / heading["count"], _MIN_GAIN) * residual
+                wall, age_s = np.where(is_own, variances, np.inf).argmin(), now - heading["seen_s"]
+                prior_variance = heading["variance"] + (_TYPICAL_YAW_RATE_RAD_S * age_s) ** 2
+                gain = prior_variance / (prior_variance + variances[wall])
+                heading["azimuth"] += gain * residuals[wall, index]
+                heading["variance"] *= (1 - gain) ** 2
+                heading["variance"] += gain**2 * variances[wall]
+                heading["seen_s"] += gain * age_s
+                heading["count"] += 1
         if (is_new := ~is_near.any(axis=1)).any():
-            self._add_heading(now, float(azimuths[is_new][variances[is_new].argmin()]), 1)
+            wall = np.where(is_new, variances, np.inf).argmin()
+            self._add_heading(now, azimuths[wall], variances[wall], 1)
 
-    def _add_heading(self, now: float, azimuth: float, count: int) -> None:
+    def _add_heading(self, now: float, azimuth: float, variance: float, count: int) -> None:
         kept = np.sort(self._headings, order="seen_s")[1 - _MAX_HEADING_COUNT :]
-        self._headings = np.append(kept, np.array((azimuth, count, now), _HEADING_DTYPE))
+        self._headings = np.append(kept, np.array((azimuth, variance, count, now), _HEADING_DTYPE))
