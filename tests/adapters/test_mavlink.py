@@ -2,6 +2,7 @@
 
 import math
 import os
+import random
 import socket
 import threading
 from contextlib import ExitStack, closing, suppress
@@ -12,6 +13,7 @@ import pytest
 pytest.importorskip("pymavlink")
 
 from pymavlink import mavutil
+from pymavlink.dialects.v20 import ardupilotmega
 from pymavlink.dialects.v20 import common as mavlink
 
 from testbed.adapters.vehicles import FRAME, UdpDrone, VirtualFlight
@@ -46,6 +48,8 @@ def list_commands(messages):
 
 def test_modes_are_those_that_pymavlink_names():
     assert mavutil.mode_mapping_acm[ARDUCOPTER_MODES.control_mode] == "GUIDED"
+    assert mavutil.mode_mapping_acm[ARDUCOPTER_MODES.landing_mode] == "LAND"
+    assert mavutil.px4_map["LAND"][1:] == tuple(PX4_MODES.landing_mode.to_bytes(4, "little")[2:])
     assert mavutil.px4_map["OFFBOARD"][1:] == (PX4_MODES.control_parameter, 0)
     assert (
         mavutil.interpret_px4_mode(mavutil.px4_map["OFFBOARD"][0], PX4_MODES.control_mode)
@@ -103,7 +107,7 @@ def test_take_off_is_vertical_whatever_the_waypoint(is_px4):
 
 
 def freeze_timestamp(message):
-    message.time_boot_ms = 5
+    message.time_boot_ms = 22_500  # Just before the end of `take_off`.
     return message
 
 
@@ -182,6 +186,29 @@ def test_order_to_land_ends_a_take_off_at_any_moment(is_px4, delay_s):
     assert flight.guidance.get_flight_state().phase is FlightPhase.LANDED
 
 
+@each_autopilot
+def test_operator_who_interrupts_a_landing_keeps_the_control(is_px4):
+    flight = take_off(is_px4=is_px4)
+    flight.guidance.land()
+    flight.guidance.set_waypoint(ABOVE_ORIGIN, 0.0)
+    flight.run_for(0.5)
+    flight.autopilot.select_mode(PX4_HOLD if is_px4 else 5)
+    flight.run_for(2)
+    flight.autopilot.is_armed = flight.autopilot.is_airborne = False
+    flight.run_for(10)
+    assert not flight.autopilot.is_armed
+    assert "has control" in flight.guidance.failure
+
+
+def test_autopilot_that_restarts_on_the_ground_never_takes_off():
+    (flight := VirtualFlight()).run_for(30)
+    flight.downlink.sender.local_position_ned_send(500, *[0] * 6)
+    flight.guidance.set_waypoint(ABOVE_ORIGIN, 0.0)
+    flight.run_for(10)
+    assert not flight.autopilot.is_armed
+    assert "restarted, and lost frame.origin" in flight.guidance.failure
+
+
 def test_node_that_restarts_in_the_air_continues_the_flight():
     flight = take_off(is_px4=False, battery_s=100)
     flight.restart_node()
@@ -245,6 +272,21 @@ def test_closing_the_connection_lands_the_drone(is_serial):
             assert flight.get_position()[2] > 0.8
         wait_until(lambda: not drone.autopilot.is_armed)
         assert drone.drone.estimate.position[2] == 0
+
+
+def test_tcp_stream_with_noise_and_another_dialect_is_read_until_it_ends(capsys):
+    report = ardupilotmega.MAVLink_ekf_status_report_message(0, 0, 0, 0, 0, 0)
+    with socket.create_server(("127.0.0.1", 0)) as server, ExitStack() as stack:
+        flight = open_flight(f"tcp:127.0.0.1:{server.getsockname()[1]}", stack)
+        with server.accept()[0] as connection, connection.makefile("wb", buffering=0) as stream:
+            sender = ardupilotmega.MAVLink(stream, 1, 1)
+            stream.write(random.Random(1).randbytes(5000) + bytes(300))
+            sender.send(report)
+            sender.local_position_ned_send(1, 0, 0, -2, 0, 0, 0)
+            wait_until(lambda: flight.get_position() == (1, 1, 2))
+        now = flight._guidance._now
+        wait_until(lambda: flight._guidance._now > now + 1.5)
+    assert not capsys.readouterr().out
 
 
 def test_missing_serial_port_is_named():

@@ -129,6 +129,7 @@ def read_time(site, name):
         ('"/pose"', '"pose"', "sensor.pose_topic is 'pose'"),
         ('"/pose"', '"/pose"\ninterface = "eth0"', "sensor.interface is 'eth0'"),
         ("[frame]\norigin = [1, 1, 0]\nheading_deg = 0", "", "scout-004 needs the table [frame]"),
+        ('"/pose"', '"/pose"\nthermal_topic = "/ir"', "missing key sensor.thermal_info_topic"),
         ("[sensor]", "[sensor", "not valid TOML"),
     ],
 )

@@ -140,6 +140,36 @@ def test_colour_is_that_of_the_same_exposure_and_camera():
         pop_frame(assembler, 0.06)
 
 
+def create_thermal_assembler(unit):
+    """Its narrower thermal camera is 0.1 m above the depth camera, and has one hot spot."""
+    topics = {"thermal_topic": "/thermal", "thermal_info_topic": "/thermal_info"}
+    assembler = create_assembler(**topics, thermal_unit=unit, thermal_mount=(0, 0, 0.1, 0, 0, 0))
+    pixels = np.full((120, 160), 29_315, np.uint16)
+    pixels[55:65, 75:85] = 30_315
+    assembler.add_thermal_info(create_camera_info(START_S, (120, 160), (150, 150, 79.5, 59.5)))
+    assembler.add_thermal(create_image(START_S + 0.1, pixels))
+    return assembler
+
+
+def test_thermal_image_of_another_exposure_is_registered_to_the_depth():
+    frame = pop_frame(create_thermal_assembler("centikelvin"), 0)
+    points = compute_pixel_rays(64, 48, frame.intrinsics) * 2 @ frame.rotation.T + frame.position
+    # By then the drone is at x = 0.1, and has turned by 0.2 rad.
+    expected = 2, 1.9 * math.tan(0.2), 1.1
+    assert points[frame.thermal.ravel() > 25].mean(axis=0) == pytest.approx(expected, abs=0.03)
+    assert np.nanmedian(frame.thermal) == pytest.approx(20, abs=0.01)
+    assert np.isnan(frame.thermal[:, -1]).all()
+
+
+def test_frame_without_a_valid_thermal_image_keeps_its_depth():
+    assert pop_frame(assembler := create_thermal_assembler("kelvin")).thermal is None
+    assert assembler.thermal_problem.startswith("sensor.thermal_unit: /thermal would have a median")
+    assembler = create_thermal_assembler("centikelvin")
+    assembler.add_pose(create_pose(START_S + 0.3, np.array([0.3, 0, 1]), np.eye(3)))
+    assert pop_frame(assembler, 0.29).thermal is None
+    assert assembler.thermal_problem.startswith("sensor.thermal_topic: /thermal has no image")
+
+
 def test_declared_types_have_the_names_and_the_encoding_of_ros():
     """Cyclone's own decoder reads, by the declared fields, what rosbags has encoded."""
     message = create_camera_info(12.5, SHAPE, INTRINSICS)

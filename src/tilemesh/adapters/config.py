@@ -16,6 +16,7 @@ from tilemesh.scenario.schema_errors import describe_schema_error
 
 Timeout = Annotated[float, Meta(ge=0.2, le=600)]
 Offset = Annotated[float, Meta(ge=-1, le=1)]
+Mount = tuple[Offset, Offset, Offset, Angle, Angle, Angle]
 
 _CONNECTION: Final = re.compile(r"(udpin|udpout|tcp):[\w.-]+:(\d{1,5})|/dev/[\w./-]+", re.ASCII)
 _TOPIC: Final = re.compile(r"(/[A-Za-z_]\w*)+", re.ASCII)
@@ -53,8 +54,13 @@ class SensorConfig(Section, frozen=True):
     camera_info_topic: str
     pose_topic: str
     color_topic: str | None = None
+    thermal_topic: str | None = None
+    thermal_info_topic: str | None = None
+    thermal_unit: Literal["centikelvin", "kelvin", "celsius"] | None = None
+    thermal_mount: Mount | None = None
+    """None: that of the depth camera."""
     pose_type: Literal["PoseStamped", "Odometry"] = "PoseStamped"
-    camera_mount: tuple[Offset, Offset, Offset, Angle, Angle, Angle] = (0, 0, 0, 0, 0, 0)
+    camera_mount: Mount = (0, 0, 0, 0, 0, 0)
     domain_id: Annotated[int, Meta(ge=0, le=232)] = 0
     interface: str = "127.0.0.1"
     is_reliable: bool = False
@@ -109,6 +115,9 @@ def _list_problems(config: DevicesConfig) -> list[str]:
             )
     if sensor := config.sensor:
         addresses["sensor.interface"] = sensor.interface
+        keys = "thermal_topic", "thermal_info_topic", "thermal_unit"
+        if 0 < len(missing := [key for key in keys if getattr(sensor, key) is None]) < len(keys):
+            problems.append(f"missing key sensor.{missing[0]}, which a thermal camera needs")
         problems += [
             f"sensor.{key} is {topic!r}; expected an absolute ROS name, such as /camera/image"
             for key, topic in msgspec.structs.asdict(sensor).items()

@@ -1,5 +1,6 @@
 """Lands a drone whose camera is silent, or disagrees with its autopilot about the pose."""
 
+import logging
 import math
 import time
 from typing import TYPE_CHECKING, Final
@@ -18,6 +19,8 @@ _MAX_TURN_DEG: Final = 20
 _MAX_DELAY_S: Final = 1.0
 """In flight, the two poses are from times that differ by up to this."""
 _MAX_CONFLICT_COUNT: Final = 3
+_THERMAL_WARNING_COUNT: Final = 10
+_logger = logging.getLogger(__name__)
 
 
 class SupervisedSensor:
@@ -30,7 +33,7 @@ class SupervisedSensor:
         self, sensor: "RosSensor", flight: "MavlinkFlight", config: SensorConfig, speed_m_s: float
     ) -> None:
         self._sensor, self._flight, self._config = sensor, flight, config
-        self._speed_m_s, self._conflict_count = speed_m_s, 0
+        self._speed_m_s, self._conflict_count, self._thermal_gap_count = speed_m_s, 0, 0
 
     def wait_until_ready(self, timeout_s: float) -> None:
         """Raise `DeviceError` unless both devices work and agree within `timeout_s`."""
@@ -38,6 +41,7 @@ class SupervisedSensor:
         while time.monotonic() < deadline:
             if (frame := self._sensor.read_sensor()) and not self._flight.describe_wait():
                 conflict = self._describe_conflict(frame, checks_heading=True)
+                conflict = conflict or self._sensor.thermal_problem
                 if conflict is None:
                     return
             self._flight.get_flight_state()  # It shows that the node has not hung.
@@ -53,11 +57,19 @@ class SupervisedSensor:
                 problem = self._sensor.describe_silence()
                 self._flight.record_failure(f"{problem} (sensor.timeout_s is {timeout_s:g})")
             return None
+        self._report_thermal_problem()
         conflict = self._describe_conflict(frame)
         self._conflict_count = self._conflict_count + 1 if conflict else 0
         if conflict and self._conflict_count > _MAX_CONFLICT_COUNT:
             self._flight.record_failure(conflict)
         return frame if self._flight.is_following and not conflict else None
+
+    def _report_thermal_problem(self) -> None:
+        """The drone flies on, since the tablet shows which floor a thermal camera has searched."""
+        problem = self._sensor.thermal_problem
+        self._thermal_gap_count = self._thermal_gap_count + 1 if problem else 0
+        if self._thermal_gap_count == _THERMAL_WARNING_COUNT:
+            _logger.warning("%s. The drone maps, but finds no people meanwhile.", problem)
 
     def _describe_conflict(self, frame: SensorFrame, checks_heading: bool = False) -> str | None:
         """Only on the ground is the drone too steady for a delay to explain a turn."""

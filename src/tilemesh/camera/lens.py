@@ -24,7 +24,7 @@ class Lens(NamedTuple):
     def is_pinhole(self) -> bool:
         return not (self.is_fisheye or any(self.coefficients))
 
-    def undistort_image(self, pixels: NDArray[Any], fill_value: int) -> NDArray[Any]:
+    def undistort_image(self, pixels: NDArray[Any], fill_value: float) -> NDArray[Any]:
         if self.is_pinhole:
             return pixels
         rows, columns, is_inside, _ = _compute_pixel_map(self, *pixels.shape[:2])

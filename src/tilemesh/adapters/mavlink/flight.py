@@ -42,6 +42,9 @@ class _Connection:
                 f"flight.connection: cannot open {config.connection}: {error}"
             ) from error
         self._is_stream = not config.connection.startswith("udp")
+        self._read_bytes, self._write_bytes = self._port.recv, self._port.write
+        if config.connection.startswith("tcp"):  # pymavlink would print its end at every call.
+            self._read_bytes, self._write_bytes = self._port.port.recv, self._port.port.send
         self.protocol = mavlink.MAVLink(
             self, config.system_id, mavlink.MAV_COMP_ID_ONBOARD_COMPUTER
         )
@@ -50,13 +53,13 @@ class _Connection:
 
     def write(self, data: bytes) -> None:
         with contextlib.suppress(OSError):
-            self._port.write(data)
+            self._write_bytes(data)
 
     def read_messages(self) -> list[Any]:
         messages: list[Any] = []
         with contextlib.suppress(OSError):
             for _ in range(1 if self._is_stream else _MAX_READ_COUNT):
-                if not (data := self._port.recv(_READ_BYTES)):
+                if not (data := self._read_bytes(_READ_BYTES)):
                     break
                 messages += self.protocol.parse_buffer(data) or ()
         return messages

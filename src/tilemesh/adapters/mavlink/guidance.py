@@ -100,6 +100,8 @@ class Guidance:
     def describe_silence(self) -> str | None:
         """Return why the autopilot's messages do not suffice to fly, if they do not."""
         vehicle, config = self.vehicle, self._config
+        if vehicle.has_restarted and self.stage is not None:
+            return f"flight: the autopilot on {config.connection} restarted, and lost frame.origin"
         for kind, received_at in vehicle.received_at.items():
             timeout_s = config.timeout_s + _STATE_TIMEOUT_S * (kind not in POSE_MESSAGES)
             if self._now - received_at > timeout_s:
@@ -140,7 +142,7 @@ class Guidance:
     def _select_first_stage(self) -> None:
         """After a restart in the air, the drone hovers until its node has a waypoint."""
         vehicle = self.vehicle
-        self._setpoint = self._create_setpoint()
+        self._setpoint, vehicle.has_restarted = self._create_setpoint(), False
         if vehicle.is_airborne and vehicle.is_in_control_mode:
             self._waypoint = tuple(vehicle.position.tolist()), vehicle.yaw_rad
             self._enter_stage(Stage.FLYING)
@@ -202,8 +204,7 @@ class Guidance:
             self._send_setpoint()
 
     def _descend(self) -> None:
-        """The first mode after the control mode is the landing's, whatever its number."""
-        vehicle = self.vehicle
+        vehicle, modes = self.vehicle, self.vehicle.modes
         if not vehicle.is_armed:
             # Until a later heartbeat, a command to arm may have taken effect.
             if vehicle.received_at["HEARTBEAT"] > self._stage_at + 2 * _COMMAND_INTERVAL_S:
@@ -213,6 +214,8 @@ class Guidance:
         elif vehicle.is_in_control_mode:
             # NaN keeps the yaw and the position.
             self._repeat_command(mavlink.MAV_CMD_NAV_LAND, 0, 0, 0, *[math.nan] * 4)
+        elif modes is not None and vehicle.custom_mode != modes.landing_mode:
+            self._check_control()
 
     def _check_control(self) -> bool:
         if not self.vehicle.is_armed:
@@ -246,7 +249,10 @@ class Guidance:
                 self._send_command(mavlink.MAV_CMD_SET_MESSAGE_INTERVAL, message_id, 1e6 / rate_hz)
 
     def _repeat_command(self, command: int, *parameters: float) -> None:
-        if self._now >= self._command_at:
+        """An accepted command waits for the next heartbeat, or it could override the operator."""
+        accepted_at = self.vehicle.accepted_at.get(command, -math.inf)
+        is_accepted = accepted_at >= max(self._stage_at, self.vehicle.received_at["HEARTBEAT"])
+        if self._now >= self._command_at and not is_accepted:
             self._command_at = self._now + _COMMAND_INTERVAL_S
             self._send_command(command, *parameters)
 

@@ -11,12 +11,13 @@ class Modes(NamedTuple):
     """In it, the autopilot follows SET_POSITION_TARGET_LOCAL_NED."""
     control_parameter: int
     """Selects that mode, as the second parameter of MAV_CMD_DO_SET_MODE."""
+    landing_mode: int
     needs_take_off_command: bool
     """On the ground, it ignores setpoints."""
 
 
-PX4_MODES: Final = Modes("Offboard", 6 << 16, 6, needs_take_off_command=False)
-ARDUCOPTER_MODES: Final = Modes("Guided", 4, 4, needs_take_off_command=True)
+PX4_MODES: Final = Modes("Offboard", 6 << 16, 6, 4 << 16 | 6 << 24, needs_take_off_command=False)
+ARDUCOPTER_MODES: Final = Modes("Guided", 4, 4, 9, needs_take_off_command=True)
 MODES_BY_AUTOPILOT: Final = {
     mavlink.MAV_AUTOPILOT_PX4: PX4_MODES,
     mavlink.MAV_AUTOPILOT_ARDUPILOTMEGA: ARDUCOPTER_MODES,

@@ -11,6 +11,7 @@ from tilemesh.adapters.mavlink.modes import MODES_BY_AUTOPILOT, MULTICOPTER_TYPE
 
 POSE_MESSAGES: Final = ("LOCAL_POSITION_NED", "ATTITUDE")
 STATE_MESSAGES: Final = ("HEARTBEAT", "EXTENDED_SYS_STATE")
+_MAX_REORDERING_MS: Final = 2000
 _POSITION_FLAGS: Final = mavlink.ESTIMATOR_POS_HORIZ_REL | mavlink.ESTIMATOR_POS_HORIZ_ABS
 
 
@@ -19,12 +20,14 @@ class Vehicle:
         self._system_id, self._frame = system_id, frame
         self.received_at = dict.fromkeys((*STATE_MESSAGES, *POSE_MESSAGES), -math.inf)
         """A pose counts only if it is finite, has a new timestamp, and its estimator is valid."""
+        self.accepted_at: dict[int, float] = {}
+        """By command."""
         self.other_system_ids: set[int] = set()
         self.modes: Modes | None = None
         """None for an unsupported autopilot or airframe."""
         self.custom_mode, self.is_armed, self._is_on_ground = 0, False, True
         self.position, self.yaw_rad = frame.origin, 0.0
-        self.has_valid_estimate = True
+        self.has_valid_estimate, self.has_restarted = True, False
         self.battery_fraction, self.battery_s = 1.0, math.inf
         self.last_warning = self.last_result = ""
         self._boot_times_ms: dict[str, int] = {}
@@ -63,10 +66,14 @@ class Vehicle:
             self.last_warning = repr(message.text)
         elif kind == "COMMAND_ACK" and message.command != mavlink.MAV_CMD_SET_MESSAGE_INTERVAL:
             self.last_result = f"result {message.result} for command {message.command}"
+            if message.result == mavlink.MAV_RESULT_ACCEPTED:
+                self.accepted_at[message.command] = now
 
     def _handle_pose(self, now: float, kind: str, message: Any) -> None:
-        is_new = message.time_boot_ms != self._boot_times_ms.get(kind)
-        self._boot_times_ms[kind] = message.time_boot_ms
+        step_ms = message.time_boot_ms - self._boot_times_ms.get(kind, -1)
+        self.has_restarted |= step_ms < -_MAX_REORDERING_MS
+        if is_new := not -_MAX_REORDERING_MS <= step_ms <= 0:
+            self._boot_times_ms[kind] = message.time_boot_ms
         values = (message.yaw,) if kind == "ATTITUDE" else (message.x, message.y, message.z)
         if not (is_new and np.isfinite(values).all()):
             return

@@ -3,6 +3,7 @@
 It does no I/O. Stamps are only compared with each other, so the publishers' clock may be anything.
 """
 
+import dataclasses
 import math
 from collections import deque
 from typing import Any, Final
@@ -13,10 +14,11 @@ from scipy.spatial.transform import Rotation
 from tilemesh.adapters.config import SensorConfig
 from tilemesh.adapters.errors import DeviceError
 from tilemesh.adapters.local_frame import LocalFrame
+from tilemesh.adapters.ros.thermal import register_thermal
 from tilemesh.camera.camera_info import CameraInfo, parse_camera_info
 from tilemesh.camera.image_messages import decode_color, decode_depth
 from tilemesh.camera.images import RgbdImage, normalize_depth, resize_image
-from tilemesh.camera.mount import create_mount
+from tilemesh.camera.mount import Mount, create_mount
 from tilemesh.camera.trajectory import interpolate_poses
 from tilemesh.graphics.pinhole import compute_pixel_rays
 from tilemesh.protocol.hardware import SensorFrame
@@ -27,6 +29,8 @@ MAX_FRAME_AGE_S: Final = 0.5
 """Behind the newest pose. The node steers from a frame's position, so an older one is dropped."""
 COLOR_COUNT: Final = 4
 _MAX_COLOR_OFFSET_S: Final = 0.02
+_MAX_THERMAL_OFFSET_S: Final = 0.15
+"""Thermal cameras often have 9 Hz."""
 _POSE_HISTORY_S: Final = 1.0
 _INTEGER_UNIT_M: Final = 0.001
 """REP 118."""
@@ -47,6 +51,11 @@ class FrameAssembler:
         self._poses: deque[tuple[float, ...]] = deque()
         self._colors: deque[Any] = deque(maxlen=2 * COLOR_COUNT)
         self._info: CameraInfo | None = None
+        self._thermal_mount = create_mount(config.thermal_mount or config.camera_mount)
+        self._thermals: deque[Any] = deque(maxlen=2 * COLOR_COUNT)
+        self._thermal_info: CameraInfo | None = None
+        self.thermal_problem: str | None = None
+        """Why the last frame has no thermal image, although one is configured."""
         self._depth: Any = None
         self._used_stamp_s = math.nan
 
@@ -71,6 +80,12 @@ class FrameAssembler:
     def add_color(self, message: Any) -> None:
         self._colors.append(message)
 
+    def add_thermal(self, message: Any) -> None:
+        self._thermals.append(message)
+
+    def add_thermal_info(self, message: Any) -> None:
+        self._thermal_info = parse_camera_info(message)
+
     def set_depth(self, message: Any) -> None:
         self._depth = message
 
@@ -90,17 +105,46 @@ class FrameAssembler:
             raise
         except ScenarioError as error:
             raise DeviceError(f"sensor: {error}") from error
+        position, rotation = self._locate_camera(pose, self._mount)
+        range_m = self._section.range_m
+        frame = SensorFrame(
+            image.depth, image.get_color(), position, rotation, image.intrinsics, range_m
+        )
+        if config.thermal_topic:
+            frame = self._add_thermal(frame, stamp_s)
         self._depth, self._used_stamp_s = None, stamp_s
+        return frame
+
+    def _locate_camera(self, pose: Any, mount: Mount) -> tuple[Any, Any]:
+        """Return its position and rotation in the mission's coordinates, from the body's `pose`."""
         body_rotation = self._frame.from_enu @ Rotation.from_quat(pose[3:]).as_matrix()
         position = self._frame.origin + self._frame.from_enu @ pose[:3]
-        return SensorFrame(
-            image.depth,
-            image.get_color(),
-            position + body_rotation @ self._mount.position,
-            body_rotation @ self._mount.rotation,
-            image.intrinsics,
-            self._section.range_m,
-        )
+        return position + body_rotation @ mount.position, body_rotation @ mount.rotation
+
+    def _add_thermal(self, frame: SensorFrame, stamp_s: float) -> SensorFrame:
+        """A thermal camera pauses to calibrate itself, so a frame does not depend on it."""
+        config, last_s = self._config, self._poses[-1][0]
+        messages = [item for item in self._thermals if read_stamp(item) <= last_s]
+        message = min(messages, key=lambda item: abs(read_stamp(item) - stamp_s), default=None)
+        try:
+            if message is None or abs(read_stamp(message) - stamp_s) > _MAX_THERMAL_OFFSET_S:
+                raise DeviceError(
+                    f"sensor.thermal_topic: {config.thermal_topic} has no image within "
+                    f"{_MAX_THERMAL_OFFSET_S} s of the depth image's stamp"
+                )
+            if self._thermal_info is None:
+                raise DeviceError(
+                    f"sensor.thermal_info_topic: {config.thermal_info_topic} has no message"
+                )
+            pose = self._locate_camera(
+                self._interpolate_pose(read_stamp(message)), self._thermal_mount
+            )
+            thermal = register_thermal(config, message, self._thermal_info, pose, frame)
+        except ScenarioError as error:
+            self.thermal_problem = str(error)
+            return frame
+        self.thermal_problem = None
+        return dataclasses.replace(frame, thermal=thermal)
 
     def _interpolate_pose(self, stamp_s: float) -> Any:
         """Nothing is extrapolated."""

@@ -37,12 +37,19 @@ class RosSensor:
         }
         if config.color_topic:
             self._topics["color_topic"] = config.color_topic, IMAGE, COLOR_COUNT
+        if config.thermal_topic and config.thermal_info_topic:
+            self._topics["thermal_topic"] = config.thermal_topic, IMAGE, COLOR_COUNT
+            self._topics["thermal_info_topic"] = config.thermal_info_topic, CAMERA_INFO, 1
         self._subscriptions = {
             key: self._participant.subscribe(*topic, config.is_reliable)
             for key, topic in self._topics.items()
         }
         self._due_at = self._read_at = self._depth_at = clock.get_time()
         self._problem: str | None = None
+
+    @property
+    def thermal_problem(self) -> str | None:
+        return self._assembler.thermal_problem
 
     def read_sensor(self) -> SensorFrame | None:
         assembler, subscriptions, now = self._assembler, self._subscriptions, self._clock.get_time()
@@ -73,7 +80,7 @@ class RosSensor:
         """Return why the last reads have had no frame."""
         for key, subscription in self._subscriptions.items():
             topic, type_name, _ = self._topics[key]
-            if subscription.has_publisher:
+            if subscription.has_publisher or key.startswith("thermal"):
                 continue
             if subscription.has_unreliable_publisher:
                 return f"sensor.is_reliable: the publisher of {topic} offers only best effort"
@@ -91,6 +98,8 @@ class RosSensor:
             "camera_info_topic": assembler.add_info,
             "pose_topic": assembler.add_pose,
             "color_topic": assembler.add_color,
+            "thermal_topic": assembler.add_thermal,
+            "thermal_info_topic": assembler.add_thermal_info,
         }
         for key in handlers.keys() & self._subscriptions.keys():
             for message in self._subscriptions[key].take_messages(self._topics[key][2]):
