@@ -3,12 +3,14 @@
 import json
 import math
 
+import httpx
 import numpy as np
 import pytest
 
 pytest.importorskip("mujoco")
 
-from testbed.cli.commands import TINY_SCENARIO, run_command
+from testbed.cli.commands import TINY_SCENARIO, run_command, start_command
+from testbed.runtime.fakes import wait_until
 from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.mujoco_swarm.airframes import STEP_S, Airframes
 from tilemesh.mujoco_swarm.renderer import Renderer
@@ -76,11 +78,29 @@ def test_scenario_that_it_cannot_fly_is_refused(tmp_path):
     assert not (tmp_path / "run").exists()
 
 
-def test_swarm_maps_a_generated_building_through_the_adapters(tmp_path, tiny_path):
-    overrides = EXPLORING, "swarm.drones=6", "duration_s=60", "drain_s=6"
-    options = "--output", tmp_path / "run", "--no-viewer", *(f"--set={item}" for item in overrides)
-    exit_code, output = run_command("mujoco", tiny_path, *options)
-    assert exit_code == 0, output
+def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path):
+    def has_explored():
+        records = directory.read_final_telemetry("tablet")
+        return process.poll() is not None or (records and records[-1].t > 45)
+
+    directory = RunDirectory(tmp_path / "run")
+    overrides = EXPLORING, "swarm.drones=7", "duration_s=80", "drain_s=4"
+    options = "--output", directory.path, *(f"--set={item}" for item in overrides)
+    with start_command("mujoco", tiny_path, *options) as process:
+        url = next(line.split()[-1] for line in process.stdout if "Tablet: " in line)
+        wait_until(has_explored, 300)
+        order = {"order": "return"}
+        httpx.put(
+            f"{url}api/flight-order", json=order, trust_env=False, timeout=60
+        ).raise_for_status()
+        output, _ = process.communicate()
+    assert process.returncode == 0, output
+    plan = directory.read_plan()
+    for name in plan.list_names(plan.scout_ids):
+        path = np.loadtxt(directory.get_trajectory_path(name), delimiter=",", skiprows=1)[:, 1:4]
+        distances_m = np.linalg.norm(path[:, :2] - plan.entrance[:2], axis=1)
+        assert distances_m.max() > 3 > distances_m[-1]
+        assert path[-1, 2] < 0.3
     assert "The audit found no broken promise" in output
     scores = (tmp_path / "run" / "scores.jsonl").read_text().splitlines()
     (floor,) = json.loads(scores[-1])["floors"]

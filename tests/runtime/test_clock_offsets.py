@@ -26,6 +26,18 @@ def test_frames_are_fresh_on_all_hosts_if_one_clock_is_wrong(tmp_path, index, of
         assert hosts.run.list_events(node_id, "frame")[-1]["age_s"] < OFFSET_S / 2
 
 
+@pytest.mark.parametrize("index", [0, 2])
+def test_first_host_with_a_fast_clock_makes_no_host_skip_time(tmp_path, index):
+    with closing(Hosts(tmp_path)) as hosts:
+        advance_system_clock(hosts.run.path / "configs" / f"host-{index}.json", OFFSET_S)
+        hosts.start_host(index)
+        wait_until(lambda: hosts.run.list_events(hosts.config.node_hosts.index(index), "boot"))
+        for other_index in {0, 1, 2} - {index}:
+            hosts.start_host(other_index)
+        hosts.wait_for_frames(range(7), 0)
+        assert all(hosts.run.list_times(n, "frame")[-1] < OFFSET_S / 2 for n in range(7))
+
+
 @pytest.fixture
 def open_radio(tmp_path):
     def open_config(name, offset_s):

@@ -34,7 +34,11 @@ and used marker ids again.
 **Cost.** About 11 bytes in each message between hosts, and none on the radio. A host that restarts while no other answers starts
 2 s later. The protocol between hosts changed, so all need the same release, as before.
 
-**What remains.** A host with a fast clock that starts while no other answers makes the others skip forward when they meet. That
+**A fast host that started first.** It began at its clock's time, and all others skipped to that. A host with the planned disks and no records now starts at 0 if no other answers, so
+the others miss only time that has passed. A replacement still trusts its clock: at second 0 its tablet would count as the launch's first. With a clock 240 s fast, all hosts were past
+240 s before, and are now within the seconds that the test has taken.
+
+**What remains.** A host with a fast clock that restarts, or replaces another, while no other answers makes the others skip forward when they meet. That
 costs mission time, as a pause of all hosts would, and it happens even after the clock is corrected, since the host's records then lie
 in the future. We kept that: letting the others stay behind could date new evidence before stored evidence. [A clock past the
 mission's end](clock-past-the-end-refused.md) was fixed later. Drivers of real hardware supply their own time since launch.

@@ -32,10 +32,23 @@ take-off, failsafe, frame conversion or pose interpolation, and the manual lacke
 - pymavlink's source: `mavlink_connection` reads a log or executes a file if the string names one, so the key accepts only ports.
 
 Neither PX4, ArduPilot nor `rclpy` is in Debian or conda-forge. The simulated autopilot comes from the same reading of the same pages as the adapter, so a misreading would pass both.
+Two independent programs were therefore tried once:
+
+- **Fast DDS 2.9.1,** with types that `fastddsgen` generated, published 640 x 480 depth at 33 Hz and poses at 100 Hz, without type information, as ROS does. The sensor returned 20 frames in 10 s with
+  best effort and 19 with reliability, with the right depth and the interpolated position.
+- **MAVSDK 4.1** flew the simulated PX4: Offboard, arming, a setpoint and a landing. Its four messages have the adapter's commands, frame and mask. It sends NaN where the adapter sends 0 in unused parameters.
+
+Nothing independent has checked the ArduCopter path.
+
+## Faults
+
+In a generated building of two floors, with nine drones: two scouts' nodes were killed in flight and restarted, one on each kind of autopilot; a third was stopped for 6 s; a replica was killed for 5 s.
+All three scouts flew on and wrote again. A recall at 75 s had all nine drones home within 40 s, without a contact, and the audit was clean.
 
 ## What went wrong
 
 - **Frames during the take-off.** The node steers from each frame's position. With a frame from 0.2 m it held that height for seconds, and in the duplex two replicas dived back to the ground. Frames now start after the climb; the next run had no contact.
+- **A repeated command overrode the operator.** `NAV_LAND` was repeated until a heartbeat showed the new mode, for up to a second, and undid a mode switch in that second. An accepted command now waits for the next heartbeat.
 - **A cylinder does not rest on a flex.** Of eight landed drones, all still turned at 1 to 16 rad/s after 3 s. With a box, none did. The rolling drones also tripped the comparison of headings, which now runs only at the start.
 - **A mismatch of types counts as an incompatible QoS** in Cyclone, so the first message blamed reliability for a wrong `pose_type`.
 - **pymavlink installs lxml,** which pycollada then prefers, and which ends an element's text at a comment. Comments are now removed first.

@@ -150,6 +150,11 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
     addresses = list_addresses(config)
     raise_open_file_limit()
+    is_unused = not number and all(  # A replacement has no nodes/.
+        directory.get_node_directory(name).exists()
+        and not directory.get_telemetry_path(name).exists()
+        for name in plan.list_names(config.node_ids)
+    )
     claim_node_files(directory, plan, config.node_ids)
     # Binding comes first: it fails if these nodes are already running.
     sockets = {
@@ -166,7 +171,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         lock_node_files(directory, plan, config.node_ids),
         closing(AddressBook(addresses[:lowest_id])) as lower_addresses,
     ):
-        peers = Peers(config.start_unix_s, listener, lower_addresses, leader_loads)
+        peers = Peers(config.start_unix_s, listener, lower_addresses, leader_loads, is_unused)
         name = f"{path.stem}-sortie-{number}" if number else path.stem
         return run_nodes(mission, sockets, peers, directory.path / "results" / f"{name}.json")
 

@@ -115,14 +115,19 @@ class SharedAir:
             if stream is not None:
                 stream.close()
 
-    def synchronize_clock(self, has_other_hosts: bool = True) -> None:
-        """Call this before any node starts, while the mission time may still decrease."""
+    def synchronize_clock(self, has_other_hosts: bool = True, is_unused: bool = False) -> None:
+        """Call this before any node starts, while the mission time may still decrease.
+
+        `is_unused` says that this host's nodes have not run, here or on a host that it replaces.
+        """
         deadline_s = time.monotonic() + _CLOCK_TIMEOUT_S * has_other_hosts
         while not self._shared_clock.is_synchronized and time.monotonic() < deadline_s:
             if -_JOIN_TIMEOUT_S < self._clock.get_lag(0.0) <= 0:  # The launch is imminent.
                 break
             self.advance(0.0)
             wait_for_input(())
+        if has_other_hosts and is_unused:
+            self._shared_clock.restart_at_launch()
         self._now = max(0.0, self._clock.get_time())
 
     def power_on(self, node_id: int, seed: str) -> None:

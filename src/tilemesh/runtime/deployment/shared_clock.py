@@ -5,6 +5,7 @@ A host has *started* once its nodes have run past second 0. No node's time ever 
 
 - Every host skips forward to the time of one that has started.
 - A host that has not started also goes back to any other's time, but not below `min_time_s`.
+- A host that has never run, and hears no other, starts at 0 however late its clock says that it is.
 """
 
 import logging
@@ -66,6 +67,14 @@ class SharedClock:
         is_behind, is_ahead = lead_s < 0, lead_s > _MAX_READING_AGE_S
         if (is_behind and reading.has_started) or (is_ahead and not self.has_started):
             self._set_time(mission_s)
+
+    def restart_at_launch(self) -> None:
+        """Call this on a host that has never run, if no other host has answered.
+
+        Its clock may be fast. The others would then skip time that has not passed.
+        """
+        if not self.is_synchronized and self._clock.get_lag(0.0) > MAX_LAG_S:
+            self._set_time(0.0)
 
     def _set_time(self, mission_s: float) -> None:
         lead_s = self._clock.get_lag(mission_s)

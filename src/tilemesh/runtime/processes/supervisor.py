@@ -62,6 +62,8 @@ class Peers(NamedTuple):
     listener: socket.socket
     lower_addresses: AddressBook
     planned_leader_loads: LeaderLoads
+    is_unused: bool = False
+    """This host has the planned disks, and no record of its nodes."""
 
 
 class _Child(NamedTuple):
@@ -98,6 +100,7 @@ class Supervisor:
             lambda t: {n: mission.positions.get_position(n, t) for n in self._children},
             min_time_s=read_min_time(mission.directory, names),
         )
+        self._is_unused = bool(peers and peers.is_unused)
         self._exchange = Exchange(self._shared_air or mission.air, mission.plan.key, sockets)
         leader_loads = peers.planned_leader_loads if peers else None
         self._control = MissionControl(mission, self, self._local_ids, leader_loads)
@@ -193,7 +196,8 @@ class Supervisor:
     def _start_mission(self) -> None:
         injector = self._control.injector
         if self._shared_air is not None:
-            self._shared_air.synchronize_clock(len(self._local_ids) < len(self._mission.node_ids))
+            has_other_hosts = len(self._local_ids) < len(self._mission.node_ids)
+            self._shared_air.synchronize_clock(has_other_hosts, self._is_unused)
             self._skip_to_clock()
             injector.skip_until(self._clock.get_time())
         for node_id in self._local_ids:
