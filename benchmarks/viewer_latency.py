@@ -1,10 +1,11 @@
 """Times the page in Chromium on the map of a finished run, served as a live mission.
 
-python -m benchmarks.viewer_latency RUN_DIRECTORY [--browsers N]
+python -m benchmarks.viewer_latency RUN_DIRECTORY [--browsers N] [--views-per-s R]
 
 The tablet's database is copied without its last views. They are then appended one at a time, as
 the tablet node would, to time the path from a stored view to the screen. Further browsers show
-the plans of all floors in turn, from the top.
+the plans of all floors in turn, from the top. `--views-per-s` stores other tiles again all the
+time, as while the map grows: `field` has up to 60 a second.
 """
 
 import argparse
@@ -12,6 +13,7 @@ import os
 import sqlite3
 import statistics
 import tempfile
+import threading
 import time
 from contextlib import closing
 from pathlib import Path
@@ -134,6 +136,16 @@ def append_view(database, view):
     database.commit()
 
 
+def repeat_views(path, excluded_views, views_per_s, is_stopping):
+    """Store random tiles' newest views again, which invalidates the server's caches."""
+    with closing(sqlite3.connect(path, timeout=60)) as database:
+        newest = {view.tile: view for view in TabletStore(database).read_views()}
+        tiles = sorted(newest.keys() - {view.tile for view in excluded_views})
+        generator = np.random.default_rng(0)
+        while views_per_s and not is_stopping.wait(1 / views_per_s):
+            append_view(database, newest[generator.choice(tiles)]._replace(t=excluded_views[0].t))
+
+
 def withhold_views(database, layout):
     """Delete the newest version of some top-floor tiles, and return those views."""
     tiles = list_layer_tiles(layout.grid, list_floors(layout)[-1].layers)
@@ -149,13 +161,15 @@ def withhold_views(database, layout):
     return [view._replace(t=all_views[-1].t) for view in views]
 
 
-def run_benchmark(browser, directory, database, browser_count):
+def run_benchmark(browser, directory, database, browser_count, views_per_s):
     layout = TabletStore(database).read_layout()
     TabletStore(database).initialize(layout)  # Upgrades the copy of an earlier format.
     views = withhold_views(database, layout)
     endpoint = create_endpoint()
     start_s = time.perf_counter()
     viewer = start_live_viewer(directory, print, lambda: views[0].t, endpoint.host, endpoint.port)
+    is_stopping = threading.Event()
+    writer_arguments = directory / DATABASE_NAME, views, views_per_s, is_stopping
     try:
         tablet = TabletPage(browser, endpoint.url)
         print(f"server start: {time.perf_counter() - start_s:.2f} s")
@@ -168,12 +182,14 @@ def run_benchmark(browser, directory, database, browser_count):
             other = TabletPage(browser, endpoint.url)
             other.load_page()
             other.select_floor(-index % len(layout.floor_levels_m))
+        threading.Thread(target=repeat_views, args=writer_arguments, daemon=True).start()
         print_times("first floor plan", [time_page_load(tablet) for _ in range(REPEAT_COUNT)])
         tablet.select_floor(len(layout.floor_levels_m) - 1)
         tablet.press_button("Route")
         for traveler in ("Person", "Drone"):
             time_routes(tablet, layout, traveler)
         time_tiles(tablet, database, views[:REPEAT_COUNT], is_3d=False)
+        is_stopping.set()
         time_pictures(tablet, layout)
         time_loading(tablet, "Photo")
         time_loading(tablet, "3D")
@@ -188,6 +204,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
     parser.add_argument("--browsers", type=int, default=1, help="number of open pages")
+    parser.add_argument("--views-per-s", type=float, default=0)
     arguments = parser.parse_args()
     source = RunDirectory(arguments.run_directory).open_database("tablet")
     with (
@@ -198,7 +215,7 @@ def main():
         source.backup(database)
         database.execute("PRAGMA journal_mode = WAL")
         print_load("before")
-        run_benchmark(browser, Path(directory), database, arguments.browsers)
+        run_benchmark(browser, Path(directory), database, arguments.browsers, arguments.views_per_s)
         print_load("after, with this benchmark")
 
 
