@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from contextlib import ExitStack, closing
 
 import numpy as np
@@ -18,9 +19,12 @@ from testbed.adapters.vehicles import FRAME, UdpDrone
 from testbed.cli.commands import run_command
 from testbed.cli.drivers import SITE
 from testbed.runtime.fakes import create_hosts, wait_until
+from tilemesh.adapters.clock import create_node_clock
 from tilemesh.adapters.config import DevicesConfig, FlightConfig, RadioConfig, format_devices
 from tilemesh.adapters.node import READY_TEXT, AdapterNode
 from tilemesh.runtime.deployment.deployment import plan_deployment
+from tilemesh.runtime.launch.beacons import Launch
+from tilemesh.runtime.launch.files import LaunchRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario import extras
 from tilemesh.scenario.errors import ScenarioError
@@ -212,9 +216,22 @@ def test_wall_clocks_decide_neither_the_launch_nor_its_time(site, stack):
     wait_until(lambda: not scout.drone.autopilot.is_armed)
 
 
-def test_tablet_with_records_names_the_option_that_decides(site, stack):
+def test_lone_tablet_asks_how_to_continue_and_counts_its_outage(site, stack):
     tablet = Node(site, "tablet", stack)
     wait_until(lambda: site.read_final_telemetry("tablet"), 300)
     tablet.process.kill()
     tablet.process.wait()
+    killed_s, killed_at = read_time(site, "tablet"), time.monotonic()
     Node(site, "tablet", stack).wait_for_text("Pass --launch resume if that flight continues")
+    outage_s, record_count = time.monotonic() - killed_at, len(list(site.read_telemetry("tablet")))
+    Node(site, "tablet", stack, "--launch", "resume", offset_s=-5000)
+    wait_until(lambda: len(site.read_final_telemetry("tablet")) == 2, 300)
+    resumed_s = list(site.read_telemetry("tablet"))[record_count].t
+    assert outage_s < resumed_s - killed_s < time.monotonic() - killed_at + 30
+
+
+def test_clock_is_never_ahead_after_a_restart_of_the_computer(caplog):
+    record = LaunchRecord(Launch(5, 0), 100.0, 40.0, system_boot_id="earlier", uptime_s=1.0)
+    clock = create_node_clock(record, warns_of_outage=True)
+    assert 100 <= clock.get_time() + record.driver_offset_s < 130
+    assert "ages lack the time for which it was off" in caplog.text

@@ -1,5 +1,6 @@
 """`tilemesh sortie` for drones on the hardware API, and for hosts of simulated nodes."""
 
+import json
 import os
 import shutil
 import signal
@@ -73,6 +74,7 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     first_views, drones = read_views(bench.directory), RunDirectory(tmp_path / "drones")
     for directory, name in (bench.directory, "tablet"), (bench.other, "tablet-1"):
         path = directory.path / "launches" / f"{name}.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"system_boot_id": "earlier"}))
         os.utime(path, (path.stat().st_mtime - 7200,) * 2)  # The tablets are off for two hours.
     options = "--output", drones.path, "--drones", 6, "--start-in", 20
     with pytest.raises(ScenarioError, match="state this one's --number"):

@@ -11,7 +11,7 @@ take-off, failsafe, frame conversion or pose interpolation, and the manual lacke
 |---|---|---|
 | Where devices are configured | The scenario, or a file for each drone | A file: ports and origins differ between drones, and change without a new plan |
 | The local frame | Latch it where the drone stands at the start, or require it | Required. A node that restarts upstairs would latch a wrong one |
-| The clock | Unix time, time since the computer's boot, or since the process's start | The last. After a reboot, a longer uptime than before would skip the mission forward; this one can only be behind, and beacons correct that. It starts at -3 s, or the tablet's 2 s of listening would launch the first eight drones at once |
+| The clock | Unix time, time since the computer's boot, or since the process's start | Uptime, continued from the launch record if that has the kernel's present boot id. Raw uptime can skip the mission forward after a reboot, and the process's own time, which was built first, made the map look fresh after a lone tablet's outage. This one can only be behind. It starts at -3 s, or the tablet's 2 s of listening would launch the first eight drones at once |
 | UDP's signal strength | A constant, or the distance between reported positions | The distance: contact search and the choice of gateways need an order of the neighbours. It knows no walls |
 | Emulated loss | Always the scenario's, or a switch | `radio.emulates_air`, off: a real link has its own loss |
 | Waypoints | Send each as a setpoint, or move a setpoint toward it | A moving one. Autopilots fly to a distant setpoint at their own limit, and PX4 needs a stream anyway |

@@ -7,7 +7,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import TYPE_CHECKING, Final
 
-from tilemesh.adapters.clock import UptimeClock
+from tilemesh.adapters.clock import UptimeClock, create_node_clock
 from tilemesh.adapters.config import DevicesConfig, load_devices
 from tilemesh.adapters.direct_radio import DatagramLink, DirectRadio
 from tilemesh.adapters.local_frame import LocalFrame
@@ -16,6 +16,7 @@ from tilemesh.hardware import Devices, Endpoint, FlightPhase, run_node
 from tilemesh.protocol.joined_plan import select_team_plan
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.deployment.node_config import load_config
+from tilemesh.runtime.launch.files import LaunchFiles
 from tilemesh.runtime.launch.membership import LaunchCommand
 from tilemesh.runtime.node_kernels import load_node_kernels
 from tilemesh.runtime.software_transceiver import load_transceiver_kernels
@@ -27,8 +28,6 @@ if TYPE_CHECKING:
     from tilemesh.adapters.mavlink.flight import MavlinkFlight
 
 READY_TEXT: Final = "devices are ready"
-_COUNTDOWN_S: Final = 3.0
-"""A first launch follows the tablet's start by this, so that all drones hear of it in time."""
 _logger = logging.getLogger(__name__)
 
 
@@ -84,9 +83,11 @@ class AdapterNode:
             link = DatagramLink(
                 self._devices.radio, self._config, scenario.radio, get_position, stack, plan
             )
-            radio = DirectRadio(
-                self._node_id, plan, link, clock := UptimeClock(-_COUNTDOWN_S), stack
+            record = (
+                None if launch == "new" else LaunchFiles(self.directory, plan, self._node_id).record
             )
+            clock = create_node_clock(record, warns_of_outage=launch == "resume")
+            radio = DirectRadio(self._node_id, plan, link, clock, stack)
             devices = Devices(clock, radio, sensor, flight)
             report(f"{self.name}'s {READY_TEXT}, on UDP {link.address[0]}:{link.address[1]}")
             run_node(self.directory.path, self.name, devices, viewer=viewer, launch=launch)

@@ -51,11 +51,13 @@ from tilemesh.protocol.radio import (
     RadioCommand,
     RadioEvent,
     Reception,
+    ResetPeer,
     Send,
     SendReport,
     Tune,
 )
 from tilemesh.runtime.launch.clock import MonotonicClock
+from tilemesh.scenario.errors import ScenarioError
 
 _INTERVAL_S: Final = 0.02
 _MIN_FRAME_TIME_S: Final = (MIN_UNIT_BYTES + FRAME_OVERHEAD_BYTES) / RadioSpec().bytes_per_s
@@ -67,7 +69,7 @@ _NO_COMMANDS: Final = np.zeros(0, COMMAND)
 
 
 class _HostPhy(NamedTuple):
-    """Only this node's rows are used."""
+    """It has one radio. The kernels get each id XOR this node's, so that this node is 0."""
 
     is_shared: bool
     byte_time_s: float
@@ -83,34 +85,32 @@ class _HostPhy(NamedTuple):
         return False
 
 
-def _create_state(node_count: int, radio: RadioSpec) -> tuple[_HostPhy, Transceivers]:
+def _create_state(radio: RadioSpec) -> tuple[_HostPhy, Transceivers]:
     phy = _HostPhy(
         False,
         1 / radio.bytes_per_s,
-        np.zeros(node_count, RADIO),
-        np.zeros((node_count, OUTGOING_COUNT), SIGNAL),
-        np.zeros((node_count, 1), SIGNAL),
+        np.zeros(1, RADIO),
+        np.zeros((1, OUTGOING_COUNT), SIGNAL),
+        np.zeros((1, 1), SIGNAL),
         np.zeros((1, 1), CARRIER),
         np.zeros(1, np.int64),
     )
     frame_time_s = (radio.frame_bytes + FRAME_OVERHEAD_BYTES) * phy.byte_time_s
     frame_time_s = max(frame_time_s, _MIN_FRAME_TIME_S)
-    return phy, create_transceivers(node_count, _INTERVAL_S, frame_time_s, _TUNING)
+    return phy, create_transceivers(1, headers.ID_LIMIT, _INTERVAL_S, frame_time_s, _TUNING)
 
 
 @compile_kernel
-def _run_step(
-    phy: _HostPhy, units: Transceivers, node: int, commands: Records, now: float
-) -> float:
+def _run_step(phy: _HostPhy, units: Transceivers, commands: Records, now: float) -> float:
     """Return the time of the next timer."""
     units.event_count[0] = 0
     for command in commands:
         apply_command(phy, units, command, now)
-    return run_transceiver(phy, units, node, now)
+    return run_transceiver(phy, units, 0, now)
 
 
 def load_transceiver_kernels() -> None:
-    _run_step(*_create_state(1, RadioSpec()), 0, _NO_COMMANDS, 0.0)
+    _run_step(*_create_state(RadioSpec()), _NO_COMMANDS, 0.0)
 
 
 class SoftwareTransceiver:
@@ -125,13 +125,15 @@ class SoftwareTransceiver:
         has_channels: bool = True,
     ) -> None:
         """Without `has_channels`, all nodes hear one channel, so a broadcast is sent once."""
+        if len(plan.node_ids) > headers.ID_LIMIT:
+            raise ScenarioError(f"a plain radio's link header allows {headers.ID_LIMIT} nodes")
         load_transceiver_kernels()
         self._node_id, self._plan, self._radio = node_id, plan, radio
         self._clock, self._has_channels = MonotonicClock(get_time), has_channels
-        self._phy, self._units = _create_state(plan.id_limit, plan.radio)
-        self._state = self._phy.radios[node_id]
+        self._phy, self._units = _create_state(plan.radio)
+        self._state = self._phy.radios[0]
         self._state["random_state"] = secrets.randbits(64)
-        self._channels = [0] * plan.id_limit
+        self._channels = [0] * headers.ID_LIMIT
         """By node id, where it listens."""
         self._sends: dict[int, Send] = {}
         """By frame id. A broadcast's mask has the channels that remain."""
@@ -159,7 +161,7 @@ class SoftwareTransceiver:
 
     def run_interval(self, commands: list[RadioCommand], held_count: int) -> list[RadioEvent]:
         """`held_count` earlier frames still wait for the node."""
-        self._units.states["held_count"][self._node_id] = min(held_count, QUEUE_FRAMES)
+        self._units.states["held_count"][0] = min(held_count, QUEUE_FRAMES)
         words = [word for command in commands for word in self._encode_command(command)]
         now = self._read_time()
         end_at = now + _INTERVAL_S
@@ -209,7 +211,10 @@ class SoftwareTransceiver:
             self._sends[self._frame_count] = command = replace(command, channel_mask=mask)
             if command.recipient != EVERY_NODE:
                 self._channels[command.recipient] = mask.bit_length() - 1
-        return encode_command(self._node_id, command, self._frame_count)
+                command = replace(command, recipient=command.recipient ^ self._node_id)
+        elif isinstance(command, ResetPeer):
+            command = replace(command, peer=command.peer ^ self._node_id)
+        return encode_command(0, command, self._frame_count)
 
     def _handle_frame(self, now: float, received: ReceivedFrame) -> None:
         """It counts against the radio's budget, as in the simulated air."""
@@ -219,7 +224,7 @@ class SoftwareTransceiver:
         if packet is None:
             return
         if not is_broadcast:
-            is_peer = packet.sender != self._node_id and packet.sender < len(self._channels)
+            is_peer = packet.sender != self._node_id and packet.sender < self._plan.id_limit
             if not is_peer or packet.channel >= self._plan.radio.channels:
                 return
             if packet.kind != ACK:
@@ -229,9 +234,9 @@ class SoftwareTransceiver:
         self._received_bytes += air_bytes
         if busy_at < now + MAX_BACKLOG_FRAMES * self._units.frame_time_s:
             self._state["busy_until_s"] = max(now, busy_at + air_bytes * self._phy.byte_time_s)
-        recipient = EVERY_NODE if is_broadcast else self._node_id
-        signal = now, now, distance_m, 0, packet.header, packet.sender, recipient, len(data), 0
-        self._phy.arrivals[self._node_id, 0], self._state["arrival_count"] = signal, 1
+        sender, recipient = packet.sender ^ self._node_id, EVERY_NODE if is_broadcast else 0
+        signal = now, now, distance_m, 0, packet.header, sender, recipient, len(data), 0
+        self._phy.arrivals[0, 0], self._state["arrival_count"] = signal, 1
         reception = Reception(packet.frame, self._clock.driver_s - age_s, distance_m)
         self._run_kernels(now, reception=reception)
 
@@ -239,8 +244,8 @@ class SoftwareTransceiver:
         self, now: float, commands: Records = _NO_COMMANDS, reception: Reception | None = None
     ) -> None:
         """`reception` is the event of the signal that has arrived, if its frame is new."""
-        self._timer_at = _run_step(self._phy, self._units, self._node_id, commands, now)
-        first_index, ring = int(self._state["outgoing_index"]), self._phy.outgoing[self._node_id]
+        self._timer_at = _run_step(self._phy, self._units, commands, now)
+        first_index, ring = int(self._state["outgoing_index"]), self._phy.outgoing[0]
         for index in range(len(self._outgoing), int(self._state["outgoing_count"])):
             signal = ring[(first_index + index) % OUTGOING_COUNT].item()
             start_at, _, _, frame_id, header, _, recipient, *_ = signal
@@ -256,11 +261,13 @@ class SoftwareTransceiver:
                 self._events.append(reception)
 
     def _create_transmission(self, frame_id: int, header: int, recipient: int) -> Transmission:
+        """The arguments are those of a signal of the kernels."""
         if recipient == EVERY_NODE:
             send = self._sends[frame_id]
             channel = (send.channel_mask & -send.channel_mask).bit_length() - 1
             send.channel_mask &= send.channel_mask - 1
             return Transmission(BROADCAST, send.frame, (), channel)
+        recipient ^= self._node_id
         packet = Packet(self._node_id, header, b"", self._channels[self._node_id])
         class_bytes: ClassBytes = ()
         if packet.kind < PROBE:

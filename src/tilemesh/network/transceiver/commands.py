@@ -25,12 +25,12 @@ _COMMAND_WORDS: Final = COMMAND.itemsize // 8
 
 
 def create_transceivers(
-    node_count: int, host_interval_s: float, frame_time_s: float, tuning: Tuning
+    node_count: int, peer_count: int, host_interval_s: float, frame_time_s: float, tuning: Tuning
 ) -> Transceivers:
     return Transceivers(
         states=np.zeros(node_count, TRANSCEIVER),
         slots=np.zeros((node_count, QUEUE_FRAMES), SLOT),
-        peers=np.zeros((node_count, node_count), PEER),
+        peers=np.zeros((node_count, peer_count), PEER),
         events=np.zeros(node_count * 2 * QUEUE_FRAMES, EVENT),
         event_count=np.zeros(1, np.int64),
         host_interval_s=host_interval_s,

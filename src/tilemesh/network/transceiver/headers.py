@@ -15,6 +15,7 @@ from tilemesh.network.link import frames
 from tilemesh.network.transceiver.state import ACK, ACK_BYTES, PROBE, PROBE_BYTES, REMAINDER_UNIT
 from tilemesh.protocol.radio import LINK_HEADER_BYTES
 
+ID_LIMIT: Final = 1 << 12
 _KIND_SHIFT: Final = 4
 _UNITS_PER_FRAME: Final = round(1 / REMAINDER_UNIT)
 

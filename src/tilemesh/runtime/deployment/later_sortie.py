@@ -67,7 +67,7 @@ class SiteDirectory:
         return self.plan.launch_id == PLANNED_LAUNCH_ID
 
     def read_time(self) -> float:
-        """Return the mission time. The system clock measures how long the tablet has been off."""
+        """Return the mission time. It includes the time for which the tablet has been off."""
         if not self._tablet_files:
             raise ScenarioError(
                 f"no tablet has run from {self.directory.path}; pass the directory of one that "

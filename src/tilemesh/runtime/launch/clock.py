@@ -3,28 +3,37 @@
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 from typing import Final
 
 _MIN_STEP_S: Final = 2.0
 """A driver's clock that gains this much on the system's monotonic one at once has been set."""
 
 
-def _read_system_clock() -> float:
+def read_uptime() -> float:
     """It cannot be set, and continues while the system is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def read_system_boot_id() -> str | None:
+    """`read_uptime` can be compared between processes with one such id."""
+    with suppress(OSError):
+        return Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return None
 
 
 class MonotonicClock:
     def __init__(self, get_driver_time: Callable[[], float]) -> None:
         self._get_driver_time = get_driver_time
-        self.driver_s, self._system_s = float(get_driver_time()), _read_system_clock()
+        self.driver_s, self._system_s = float(get_driver_time()), read_uptime()
         self.elapsed_s = 0.0
         """The driver's seconds since this boot, without its steps."""
         self.timer_s = 0.0
         """Like `elapsed_s`, but it also runs while the driver's clock stands at 0."""
 
     def update_time(self) -> None:
-        driver_s, system_s = float(self._get_driver_time()), _read_system_clock()
+        driver_s, system_s = float(self._get_driver_time()), read_uptime()
         interval_s, system_interval_s = driver_s - self.driver_s, system_s - self._system_s
         if not math.isfinite(driver_s) or -_MIN_STEP_S < interval_s < 0:  # Jitter must not add up.
             return

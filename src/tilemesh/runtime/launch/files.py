@@ -20,6 +20,7 @@ from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.disk import SqliteDisk, sync_path
 from tilemesh.runtime.json_files import read_json, write_json
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, Launch
+from tilemesh.runtime.launch.clock import read_system_boot_id, read_uptime
 from tilemesh.runtime.line_files import get_quarantine_path
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -39,6 +40,14 @@ class LaunchRecord(msgspec.Struct, frozen=True):
     """It may have voted in the launch that it joins, so its disk must start empty."""
     replaced_launch_id: int | None = None
     """Is set until the files of that launch have been moved, and the new disk is ready."""
+    system_boot_id: str | None = None
+    uptime_s: float = 0.0
+    """Of the computer that wrote the record, at that time."""
+
+    def measure_age(self) -> float | None:
+        """Return None on another computer, and after a restart of this one."""
+        is_comparable = self.system_boot_id and self.system_boot_id == read_system_boot_id()
+        return max(0.0, read_uptime() - self.uptime_s) if is_comparable else None
 
     def get_launch_id(self) -> int:
         return self.launch.launch_id if self.launch else PLANNED_LAUNCH_ID
@@ -100,9 +109,11 @@ class LaunchFiles:
             self.write_record(record)
 
     def estimate_time(self) -> float:
-        """Return a stopped node's mission time, by the system clock's time since its record."""
+        """Return a stopped node's mission time, by the system clock only after a reboot."""
         assert self.record is not None
-        return self.record.mission_s + max(0.0, time.time() - self._path.stat().st_mtime)
+        if (age_s := self.record.measure_age()) is None:
+            age_s = max(0.0, time.time() - self._path.stat().st_mtime)
+        return self.record.mission_s + age_s
 
     def advance_time(self) -> None:
         """Let the next boot continue from `estimate_time`, even if its driver's clock is reset."""
@@ -113,6 +124,7 @@ class LaunchFiles:
         if not self._path.parent.exists():
             self._path.parent.mkdir(exist_ok=True)
             sync_path(self._directory.path)
+        record = replace(record, system_boot_id=read_system_boot_id(), uptime_s=read_uptime())
         write_json(self._path, record)
         sync_path(self._path)
         sync_path(self._path.parent)

@@ -93,7 +93,7 @@ class Air:
         unit_bytes = max(radio.frame_bytes, transceiver.MIN_UNIT_BYTES * radio.shared_channel)
         frame_time_s = (unit_bytes + FRAME_OVERHEAD_BYTES) * byte_time_s
         self._units = create_transceivers(
-            count, radio.host_interval_ms / 1000, frame_time_s, Tuning()
+            count, count, radio.host_interval_ms / 1000, frame_time_s, Tuning()
         )
         self._commands: dict[int, list[int]] = defaultdict(list)
         self._frames: dict[int, Send] = {}
