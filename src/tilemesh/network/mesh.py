@@ -94,7 +94,9 @@ class Mesh:
         self._neighbours = neighbours = NeighbourTable(plan, self._table)
         self._vector = DistanceVector(neighbours, now)
         self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
-        self._router = Router(plan, self._table, neighbours, self._vector, now)
+        self._router = Router(
+            plan, self._table, neighbours, self._vector, self._advertiser.directory, now
+        )
         self._attachment = Attachment(self._table, neighbours, self._send_keep_alive)
         self._buffer.memory_bytes += _FIXED_BYTES
         self._table_bytes = 0

@@ -39,6 +39,8 @@ _INNER_SCOPE_SHARE: Final = 0.8
 """Of the horizon. A route beyond it is mostly gained or lost because a scope has shifted."""
 _WITHDRAWN_GRACE_SHARE: Final = 0.7
 """A neighbour that withdraws the newest number has mostly waited a whole period for another."""
+_MAX_GRACE_SHARE: Final = 1.75
+"""A route to a relay then ends without any withdrawal, and before `_SEQUENCE_EXPIRY_S`."""
 _SETTLING_S: Final = 5.0
 _HOLD_DOWN_S: Final = 20.0
 """After this long without a route, any cost is accepted."""
@@ -234,7 +236,7 @@ class DistanceVector:
         return beacons.encode_routes(sorted(zip(*columns, strict=True)))
 
     def _select_routes(self, now: float, entries: list[NeighbourEntry]) -> None:
-        routes = self._routes
+        routes, tablet_count = self._routes, self._destinations.tablet_count
         lowest = routes["lowest_cost"]
         peers, link_costs = np.array([(e.node_id, e.link_cost) for e in entries], np.int16).T
         advertised = stack_rows([entry.costs for entry in entries])
@@ -250,6 +252,8 @@ class DistanceVector:
         is_withdrawn = (advertised == UNREACHABLE) & (sequences == routes["newest_sequence"])
         is_void = is_withdrawn.any(axis=0) & (grace_shares >= _WITHDRAWN_GRACE_SHARE)
         is_void |= ~is_recent & (routes["cost"] == UNREACHABLE)
+        is_void[tablet_count:] |= grace_shares[tablet_count:] > _MAX_GRACE_SHARE
+        self._remove_offers(is_void & (advertised < UNREACHABLE).any(axis=0))
         is_feasible &= ~is_void | (advertised == 0)
         feasible_offers = np.where(is_feasible, offers, UNREACHABLE)
         best = feasible_offers.argmin(axis=0), np.arange(len(routes))
@@ -263,6 +267,13 @@ class DistanceVector:
         is_starved = ~is_routed & is_recent & (offers.min(axis=0) < UNREACHABLE)
         is_starved &= ~is_current.any(axis=0)
         np.copyto(routes["cost"], costs, where=~is_starved)
+
+    def _remove_offers(self, is_void: NDArray[np.bool_]) -> None:
+        """A neighbour's withdrawal may never arrive, and its offer would later count as new."""
+        for column in np.flatnonzero(is_void).tolist():
+            for entry in self._neighbours.entries.values():
+                if entry.costs[column]:
+                    entry.costs[column] = UNREACHABLE
 
     def _compute_graces_s(self) -> NDArray[np.float64]:
         routes, tablets = self._routes, self._tablet_columns

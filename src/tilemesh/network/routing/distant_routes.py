@@ -1,24 +1,28 @@
-"""The ways to a relay that no neighbour offers: its packets' reverse path, or its station."""
+"""The ways to a relay that no neighbour offers: its position, or its packets' reverse path."""
 
 import math
 from typing import Final, NamedTuple
 
 from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, decode_position
 from tilemesh.network.discovery.destinations import is_scoped
+from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_distance, get_station, plan_compact_stations
 
 REVERSE_PATH_LIFETIME_S: Final = 60.0
+POSITION_BASE_COST: Final = 32 * HOP_COST
+"""Above the costs of routes, so that a packet that falls back to positions makes a detour."""
 
 _MAX_REVERSE_PATH_COUNT: Final = 192
 _REVERSE_PATH_BYTES: Final = 190
 _SCOPE_DISTANCE: Final = 1.25
 """In radio ranges. A replica that is at a nearer station is in the scope."""
 _COST_PER_RANGE: Final = 2 * HOP_COST
-_POSITION_BASE_COST: Final = 32 * HOP_COST
-"""Above the costs of routes, so that a packet that falls back to positions makes a detour."""
+_OFFER_DISTANCE: Final = 1.5
+"""In radio ranges. The offers for a farther relay are tens of seconds old on a busy mesh."""
+_FLYING_RECORD_LIFETIME_S: Final = 15.0
 
 Candidate = tuple[int, NeighbourEntry]
 """A neighbour, after its cost to the target."""
@@ -29,6 +33,8 @@ class ReversePath(NamedTuple):
     cost: int
     """From `next_hop` on."""
     received_at: float
+    is_required: bool = False
+    """A route to this relay was requested, so forwarding by position has a dead end."""
 
 
 class ReversePaths:
@@ -46,8 +52,8 @@ class ReversePaths:
         return self._paths.get(relay)
 
     def record_path(self, relay: int, path: ReversePath) -> None:
-        self._paths.pop(relay, None)
-        self._paths[relay] = path
+        previous = self._paths.pop(relay, path)
+        self._paths[relay] = path._replace(is_required=True) if previous.is_required else path
         if len(self._paths) > self._max_count:
             del self._paths[next(iter(self._paths))]
 
@@ -59,11 +65,13 @@ class ReversePaths:
             del self._paths[relay]
 
 
-class StationGuide:
-    """Greedy forwarding toward the position at which a replica is expected to land."""
+class PositionGuide:
+    """Greedy forwarding toward a replica's reported position, or else toward its station."""
 
-    def __init__(self, plan: MissionPlan, neighbours: NeighbourTable) -> None:
-        self._plan, self._neighbours = plan, neighbours
+    def __init__(
+        self, plan: MissionPlan, neighbours: NeighbourTable, directory: RelayDirectory
+    ) -> None:
+        self._plan, self._neighbours, self._directory = plan, neighbours, directory
         self._is_scoped = is_scoped(plan)
 
     def get_memory_bytes(self) -> int:
@@ -76,16 +84,19 @@ class StationGuide:
         distance = estimate_distance(self._plan, self._neighbours.position, station)
         return HOP_COST + _COST_PER_RANGE * distance if distance > _SCOPE_DISTANCE else math.inf
 
-    def list_candidates(self, target: int, entries: list[NeighbourEntry]) -> list[Candidate]:
-        """Return the relays among `entries` that are nearer to the station of `target`."""
-        if (station := self._get_station(target)) is None:
+    def is_distant(self, now: float, target: int) -> bool:
+        goal, position = self._locate_target(now, target), self._neighbours.position
+        return goal is not None and estimate_distance(self._plan, position, goal) > _OFFER_DISTANCE
+
+    def list_candidates(
+        self, now: float, target: int, entries: list[NeighbourEntry]
+    ) -> list[Candidate]:
+        """Return the relays among `entries` that are nearer to `target`."""
+        if (goal := self._locate_target(now, target)) is None:
             return []
-        own_cost = self._compute_cost(self._neighbours.position, station)
+        own_cost = self._compute_cost(self._neighbours.position, goal)
         candidates = (
-            (
-                self._compute_cost(decode_position(entry.position, self._plan.entrance), station),
-                entry,
-            )
+            (self._compute_cost(decode_position(entry.position, self._plan.entrance), goal), entry)
             for entry in entries
             if entry.is_relay
         )
@@ -93,9 +104,16 @@ class StationGuide:
             (min(cost, UNREACHABLE - 1), entry) for cost, entry in candidates if cost < own_cost
         ]
 
-    def _compute_cost(self, position: Vector, station: Vector) -> int:
-        distance = estimate_distance(self._plan, position, station)
-        return _POSITION_BASE_COST + round(_COST_PER_RANGE * distance)
+    def _compute_cost(self, position: Vector, goal: Vector) -> int:
+        distance = estimate_distance(self._plan, position, goal)
+        return POSITION_BASE_COST + round(_COST_PER_RANGE * distance)
+
+    def _locate_target(self, now: float, target: int) -> Vector | None:
+        station, record = self._get_station(target), self._directory.records.get(target)
+        if station is None or record is None:
+            return station
+        is_current = record.is_landed or now - record.observed_at < _FLYING_RECORD_LIFETIME_S
+        return decode_position(record.position, self._plan.entrance) if is_current else station
 
     def _get_station(self, target: int) -> Vector | None:
         has_station = self._is_scoped and target in self._plan.replica_ids

@@ -1,10 +1,12 @@
 """Chooses each packet's next hop from the first of these that has one:
 
-1. the costs that neighbours advertise, for a target in the scope;
-2. the reverse path of the target's latest packet;
-3. the neighbours that are nearer to the target's station.
+1. the neighbours that are nearer to the target's position, while it is distant;
+2. the costs that neighbours advertise, for a target in the scope;
+3. the neighbours that are nearer to its position;
+4. the reverse path of its latest packet.
 
-At a dead end, a relay requests a route. All relays then have the target in their scope for a while.
+At a dead end, a relay requests a route. All relays then have the target in their scope for a while,
+and use its position only as the last resort for as long as its packets keep a reverse path.
 
 A packet carries the cost that its last hop expected of this one. A hop that cannot lower that
 bound makes a detour: it adds itself to a list of nodes to which the packet never returns. The list
@@ -19,16 +21,18 @@ from typing import Final
 
 from tilemesh.network.discovery.beacons import HOP_COST, UNREACHABLE, RouteRequest
 from tilemesh.network.discovery.destinations import LARGE_PARTITION_SIZE
+from tilemesh.network.discovery.directory import RelayDirectory
 from tilemesh.network.discovery.neighbours import NeighbourEntry, NeighbourTable
 from tilemesh.network.link.link import Link
 from tilemesh.network.link.link_table import LinkTable
 from tilemesh.network.packets import MAX_DETOUR_COUNT, NO_NODE, PRIORITY_CLASSES, Packet
 from tilemesh.network.routing.distance_vector import DistanceVector
 from tilemesh.network.routing.distant_routes import (
+    POSITION_BASE_COST,
     Candidate,
+    PositionGuide,
     ReversePath,
     ReversePaths,
-    StationGuide,
 )
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import TrafficClass
@@ -67,6 +71,7 @@ class Router:
         table: LinkTable,
         neighbours: NeighbourTable,
         vector: DistanceVector,
+        directory: RelayDirectory,
         now: float,
     ) -> None:
         self._context = table.context
@@ -76,7 +81,7 @@ class Router:
         is_tablet, node_count = self._node_id in plan.tablet_ids, self._context.node_count
         self._scout_limit = node_count if is_tablet else _SCOUT_ROUTE_LIMIT
         self.reverse_paths = ReversePaths(node_count) if is_tablet else ReversePaths()
-        self._guide = StationGuide(plan, neighbours)
+        self._guide = PositionGuide(plan, neighbours, directory)
         interval_s = neighbours.compute_beacon_interval(len(plan.replica_ids))
         self._startup_until = now + _STARTUP_INTERVAL_COUNT * interval_s
 
@@ -93,7 +98,7 @@ class Router:
         is_requested = relay in self._neighbours.destinations.requests.requested_at
         is_near = self._vector.get_cost(relay) < UNREACHABLE and not is_requested
         if not (is_near or relay == packet.upstream or relay in context.tablet_ids):
-            path = ReversePath(packet.upstream, packet.source_cost, now)
+            path = ReversePath(packet.upstream, packet.source_cost, now, is_requested)
             self.reverse_paths.record_path(relay, path)
         entry = self._neighbours.entries.get(packet.upstream)
         link_cost = entry.link_cost if entry else HOP_COST
@@ -144,7 +149,9 @@ class Router:
                 return link
         excluded = packet.detours + (packet.upstream,) * self.is_starting(now)
         entries = [e for e in self._neighbours.list_usable() if e.node_id not in excluded]
-        if candidates := self._list_offers(target, entries):
+        if candidates := self._list_distant_candidates(
+            now, packet, target, entries
+        ) or self._list_offers(target, entries):
             chosen = self._choose_neighbour(now, packet, target, candidates)
         else:
             chosen = self._choose_unoffered_link(now, packet, target, entries)
@@ -182,6 +189,27 @@ class Router:
         may_be_distant = self._neighbours.destinations.offered_count >= LARGE_PARTITION_SIZE
         return self._guide.estimate_cost(relay) if may_be_distant else math.inf
 
+    def _has_dead_end(self, target: int) -> bool:
+        """Return whether forwarding toward the position of `target` is known to have failed."""
+        path = self.reverse_paths.get_path(target)
+        is_requested = target in self._neighbours.destinations.requests.requested_at
+        return is_requested or bool(path and path.is_required)
+
+    def _list_distant_candidates(
+        self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
+    ) -> list[Candidate]:
+        """A packet that has begun to follow offers or a reverse path continues to."""
+        if (
+            packet.bound < POSITION_BASE_COST
+            or not self._context.is_router(self._node_id)
+            or target in self._neighbours.entries
+            or not self._guide.is_distant(now, target)
+            or self._has_dead_end(target)
+        ):
+            return []
+        entries = [entry for entry in entries if entry.node_id != packet.upstream]
+        return self._guide.list_candidates(now, target, entries)
+
     def _choose_unoffered_link(
         self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
     ) -> Link | None:
@@ -191,7 +219,8 @@ class Router:
         if not candidates and self.is_starting(now) and not (link and link.is_down):
             # Until beacons have been heard, a replica that starts among the others tries them.
             return None if target in self._context.scout_ids else self._table.get_link(target)
-        candidates = candidates or self._guide.list_candidates(target, entries)
+        if not (candidates and self._has_dead_end(target)):
+            candidates = self._guide.list_candidates(now, target, entries) or candidates
         return self._choose_neighbour(now, packet, target, candidates) if candidates else None
 
     def _request_route(self, now: float, target: int) -> None:
@@ -242,6 +271,8 @@ class Router:
                 self._vector.get_advance_time(target), path.received_at if path else -math.inf
             )
             is_alive = now - alive_at < _LIVENESS_S + _LIVENESS_HOP_S * (own_cost / HOP_COST) ** 2
+            link = self._table.links.get(target)
+            is_alive &= not (link and link.is_down)
             if len(packet.detours) >= (MAX_DETOUR_COUNT if is_alive else 1):
                 return None
             packet.detours += (self._node_id,)
