@@ -24,13 +24,15 @@ def start_flying_cluster(replica_count):
 
 
 @pytest.mark.parametrize("replica_count", [3, 9])
-def test_shard_is_silent_in_flight_and_serves_within_a_second_of_landing(replica_count):
+def test_shard_only_votes_in_flight_and_serves_within_a_second_of_landing(replica_count):
     cluster = start_flying_cluster(replica_count)
     cluster.run_for(29.9)
-    assert not cluster.message_counts
+    other_count = len(cluster.placement.create_configuration(0).voters) - 1
+    assert cluster.message_counts == {"VoteRequest": other_count, "Vote": other_count}
     cluster.replicas[1].is_landed = True
     assert cluster.run_until(cluster.is_healthy, 5) <= 1.1
     assert cluster.find_leader() == 1
+    assert cluster.message_counts["VoteRequest"] == other_count
 
 
 @pytest.mark.parametrize("destroyed_ids", [[], [1], [1, 2, 3]])

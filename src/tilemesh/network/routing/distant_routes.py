@@ -22,6 +22,7 @@ _SCOPE_DISTANCE: Final = 1.25
 _COST_PER_RANGE: Final = 2 * HOP_COST
 _OFFER_DISTANCE: Final = 1.5
 """In radio ranges. The offers for a farther relay are tens of seconds old on a busy mesh."""
+_DETOUR_RATIO: Final = 1.5
 _FLYING_RECORD_LIFETIME_S: Final = 15.0
 
 Candidate = tuple[int, NeighbourEntry]
@@ -33,8 +34,6 @@ class ReversePath(NamedTuple):
     cost: int
     """From `next_hop` on."""
     received_at: float
-    is_required: bool = False
-    """A route to this relay was requested, so forwarding by position has a dead end."""
 
 
 class ReversePaths:
@@ -52,8 +51,8 @@ class ReversePaths:
         return self._paths.get(relay)
 
     def record_path(self, relay: int, path: ReversePath) -> None:
-        previous = self._paths.pop(relay, path)
-        self._paths[relay] = path._replace(is_required=True) if previous.is_required else path
+        self._paths.pop(relay, None)
+        self._paths[relay] = path
         if len(self._paths) > self._max_count:
             del self._paths[next(iter(self._paths))]
 
@@ -85,8 +84,12 @@ class PositionGuide:
         return HOP_COST + _COST_PER_RANGE * distance if distance > _SCOPE_DISTANCE else math.inf
 
     def is_distant(self, now: float, target: int) -> bool:
-        goal, position = self._locate_target(now, target), self._neighbours.position
-        return goal is not None and estimate_distance(self._plan, position, goal) > _OFFER_DISTANCE
+        return self._measure_distance(now, target) > _OFFER_DISTANCE
+
+    def is_detour(self, now: float, target: int, path: ReversePath) -> bool:
+        """Return whether `path` is so long that the straight way to `target` is likely blocked."""
+        straight_cost = HOP_COST + _COST_PER_RANGE * self._measure_distance(now, target)
+        return path.cost > _DETOUR_RATIO * straight_cost
 
     def list_candidates(
         self, now: float, target: int, entries: list[NeighbourEntry]
@@ -107,6 +110,10 @@ class PositionGuide:
     def _compute_cost(self, position: Vector, goal: Vector) -> int:
         distance = estimate_distance(self._plan, position, goal)
         return POSITION_BASE_COST + round(_COST_PER_RANGE * distance)
+
+    def _measure_distance(self, now: float, target: int) -> float:
+        position = self._neighbours.position
+        return estimate_distance(self._plan, position, self._locate_target(now, target) or position)
 
     def _locate_target(self, now: float, target: int) -> Vector | None:
         station, record = self._get_station(target), self._directory.records.get(target)

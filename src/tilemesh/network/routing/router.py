@@ -5,8 +5,8 @@
 3. the neighbours that are nearer to its position;
 4. the reverse path of its latest packet.
 
-At a dead end, a relay requests a route. All relays then have the target in their scope for a while,
-and use its position only as the last resort for as long as its packets keep a reverse path.
+At a dead end, a relay requests a route. All relays then have the target in their scope for a while.
+The position is then the last resort, as it is while the reverse path is far longer than a straight one.
 
 A packet carries the cost that its last hop expected of this one. A hop that cannot lower that
 bound makes a detour: it adds itself to a list of nodes to which the packet never returns. The list
@@ -98,7 +98,7 @@ class Router:
         is_requested = relay in self._neighbours.destinations.requests.requested_at
         is_near = self._vector.get_cost(relay) < UNREACHABLE and not is_requested
         if not (is_near or relay == packet.upstream or relay in context.tablet_ids):
-            path = ReversePath(packet.upstream, packet.source_cost, now, is_requested)
+            path = ReversePath(packet.upstream, packet.source_cost, now)
             self.reverse_paths.record_path(relay, path)
         entry = self._neighbours.entries.get(packet.upstream)
         link_cost = entry.link_cost if entry else HOP_COST
@@ -189,11 +189,11 @@ class Router:
         may_be_distant = self._neighbours.destinations.offered_count >= LARGE_PARTITION_SIZE
         return self._guide.estimate_cost(relay) if may_be_distant else math.inf
 
-    def _has_dead_end(self, target: int) -> bool:
-        """Return whether forwarding toward the position of `target` is known to have failed."""
+    def _has_dead_end(self, now: float, target: int) -> bool:
+        """Return whether forwarding toward the position of `target` is likely to fail."""
         path = self.reverse_paths.get_path(target)
         is_requested = target in self._neighbours.destinations.requests.requested_at
-        return is_requested or bool(path and path.is_required)
+        return is_requested or bool(path and self._guide.is_detour(now, target, path))
 
     def _list_distant_candidates(
         self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
@@ -204,7 +204,7 @@ class Router:
             or not self._context.is_router(self._node_id)
             or target in self._neighbours.entries
             or not self._guide.is_distant(now, target)
-            or self._has_dead_end(target)
+            or self._has_dead_end(now, target)
         ):
             return []
         entries = [entry for entry in entries if entry.node_id != packet.upstream]
@@ -219,7 +219,8 @@ class Router:
         if not candidates and self.is_starting(now) and not (link and link.is_down):
             # Until beacons have been heard, a replica that starts among the others tries them.
             return None if target in self._context.scout_ids else self._table.get_link(target)
-        if not (candidates and self._has_dead_end(target)):
+        is_routed = packet.bound < POSITION_BASE_COST
+        if not (candidates and (is_routed or self._has_dead_end(now, target))):
             candidates = self._guide.list_candidates(now, target, entries) or candidates
         return self._choose_neighbour(now, packet, target, candidates) if candidates else None
 

@@ -4,6 +4,8 @@ import math
 from collections import defaultdict
 from typing import Final
 
+from msgspec.structs import replace
+
 from tilemesh.network.requests import RetrySchedule
 from tilemesh.replication.raft import quorum
 from tilemesh.replication.raft.host import Host
@@ -87,7 +89,16 @@ class Election:
             log.group, term, log.incarnation.nonce, is_pre_vote, version, silent_leader
         )
         self.votes = {host.node_id: create_vote(log, self.request)}
-        self._retries = defaultdict[int, RetrySchedule](lambda: RetrySchedule(host.timers, start_s))
+        self._reset_retries(start_s)
+
+    def end_early_phase(self, now: float) -> None:
+        """Keep the early votes, and ask the other voters again at once."""
+        self.request = replace(self.request, is_early=False)
+        self._reset_retries(now)
+
+    def _reset_retries(self, start_s: float) -> None:
+        timers = self._host.timers
+        self._retries = defaultdict[int, RetrySchedule](lambda: RetrySchedule(timers, start_s))
 
     def send_requests(self, now: float) -> None:
         """Each voter is asked again after its own reply timeout, and later less often."""

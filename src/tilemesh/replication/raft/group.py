@@ -1,13 +1,16 @@
 """One node's part in one group: terms, votes and changes of role.
 
 The vote is not stored. Instead, a replica never votes in the term that it starts with.
+
+A group is dormant until it is needed: no timer runs. Its first candidate may collect the votes
+meanwhile. That equals an election whose votes are slow, so it changes no rule.
 """
 
 import math
 import statistics
 from typing import Any, Final
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from tilemesh.replication.raft import election
 from tilemesh.replication.raft.election import Election
@@ -71,20 +74,18 @@ class Group:
         self._announcement_s = now
         self._client_epoch, self._client_epoch_s = 0, math.inf
         """The highest epoch that a client has named, and when it first did."""
+        first_term = get_first_term(host.plan)
+        self.is_dormant = log.configuration.term == first_term and not log.incarnation.copy_id
+        """This node has only the configuration from before launch, and awaits `start_launch`."""
         if self.is_dormant:
             self._election_s = self._probe_s = math.inf
         else:
             self._election_s = now + _RESTART_DELAY_S + _ELECTION_STAGGER_S * self._get_rank()
             self._probe_s = self._leaderless_s = now
-        self._may_be_voter = log.configuration.term > get_first_term(host.plan)
+        self._may_be_voter = log.configuration.term > first_term
         """A leader has invited an earlier incarnation, and has neither named nor dismissed this."""
         if not (self._is_voter() or self._may_be_voter):
             self.forget_votes()
-
-    @property
-    def is_dormant(self) -> bool:
-        """Whether this node has its state from before launch, and awaits `start_launch`."""
-        return self._has_launch_state and self._leaderless_s == math.inf
 
     @property
     def _has_launch_state(self) -> bool:
@@ -92,7 +93,8 @@ class Group:
 
     @property
     def is_candidate(self) -> bool:
-        return self._election is not None and not self._election.request.is_pre_vote
+        is_voting = self._election is not None and not self._election.request.is_pre_vote
+        return is_voting and not self.is_dormant
 
     @property
     def is_member(self) -> bool:
@@ -115,11 +117,25 @@ class Group:
         role = self.leader or self.follower
         return self.log.nbytes + (role.nbytes if role else 0)
 
+    def collect_early_votes(self, now: float) -> None:
+        """As the first candidate of a dormant group, ask for the votes of the first term."""
+        if self.is_dormant and self._has_launch_state and self._get_rank() == 0:
+            self._store_early_vote(now, _CLOSED_VOTE)
+            self._election = Election(self._host, self.log, now, None, is_pre_vote=False)
+            self._election.request = replace(self._election.request, is_early=True)
+
     def start_launch(self, now: float, rank: int) -> None:
-        """Stand for the first election, after `rank` other voters."""
-        self._leaderless_s = now
-        self._election_s = now + _LAUNCH_STAGGER_S * rank**2 + (rank > 0)
-        self._probe_s = self._election_s + _VOTE_TIMEOUT_S
+        """Lead if the early votes suffice. Otherwise stand, after `rank` other voters."""
+        self.is_dormant, self._leaderless_s = False, now
+        if self._election is None:
+            self._election_s = now + _LAUNCH_STAGGER_S * rank**2 + (rank > 0)
+            self._probe_s = self._election_s + _VOTE_TIMEOUT_S
+        elif self._election.is_won():
+            self._become_leader(*self._election.votes.values())
+        else:
+            self._election.end_early_phase(now)
+            self._election_s = now + self._draw_election_timeout_s(now)
+            self._probe_s = now + _VOTE_TIMEOUT_S
 
     def get_live_leader(self, now: float) -> int | None:
         follower = self.follower
@@ -162,6 +178,8 @@ class Group:
             self._search_leader(now)  # A former voter's redirects lead nowhere otherwise.
 
     def handle_message(self, now: float, source: int, message: GroupMessage) -> None:
+        if self.is_dormant and self._handle_dormant_message(now, source, message):
+            return
         is_pre_vote = isinstance(message, VoteRequest | Vote) and message.is_pre_vote
         if message.term > self.log.term and not is_pre_vote:
             self._enter_term(now, message.term)
@@ -226,6 +244,8 @@ class Group:
         """Update the role and the commit index, and return when to call again at the latest."""
         deadline_s = math.inf
         while self._election and self._election.is_won():
+            if self.is_dormant:
+                return deadline_s
             if self._election.request.is_pre_vote:
                 self._start_election(now, is_pre_vote=False)
             else:
@@ -272,6 +292,28 @@ class Group:
 
     def is_outdated(self, request: VoteRequest) -> bool:
         return request.configuration_version < self.log.configuration.version
+
+    def _handle_dormant_message(self, now: float, source: int, message: GroupMessage) -> bool:
+        """Return whether `message` needs no further handling."""
+        first_term = get_first_term(self._host.plan)
+        if isinstance(message, VoteRequest) and message.is_early and message.term == first_term + 1:
+            if self.log.term == first_term:
+                self._store_early_vote(now, (source, message.nonce))
+            if (self.log.term, self._vote) == (message.term, (source, message.nonce)):
+                self._send_vote(source, message)
+            return True
+        if self._election and isinstance(message, Probe | VoteRequest):
+            self.start_launch(now, 0)  # Another voter is awake, and would hold its own election.
+        elif isinstance(message, Append | Heartbeat | PeerState) and (
+            first_term < message.term == self.log.term
+        ):
+            self._clear_role(now, _VOTE_TIMEOUT_S)
+        return False
+
+    def _store_early_vote(self, now: float, vote: tuple[int, int]) -> None:
+        self._vote, self._voted_s = vote, now
+        self.log.record.term += 1
+        self.log.save_record()
 
     def _choose_epoch_term(self) -> int:
         known_epoch = max(self.log.epoch, self._client_epoch)
@@ -322,7 +364,7 @@ class Group:
 
     def _clear_role(self, now: float, election_delay_s: float) -> None:
         self.leader = self.reconfigurer = self.follower = self._election = None
-        self._leaderless_s, self._silent_leader = now, None
+        self.is_dormant, self._leaderless_s, self._silent_leader = False, now, None
         self._election_s = now + election_delay_s + _RESTART_DELAY_S * self.log.has_backlog
         self._probe_s = self._election_s + _MIN_PROBE_INTERVAL_S
 
@@ -470,12 +512,15 @@ class Group:
         self._election = Election(
             self._host, self.log, self._leaderless_s, self._silent_leader, is_pre_vote=is_pre_vote
         )
+        self._election_s = now + self._draw_election_timeout_s(now)
+
+    def _draw_election_timeout_s(self, now: float) -> float:
         voter_ids = self.log.configuration.list_voter_ids()
         reply_s = statistics.median(map(self._host.timers.get_timeout_s, voter_ids))
         timeout_s = max(_VOTE_TIMEOUT_S, 3 * reply_s)
         timeout_s += min(now - self._leaderless_s, 4 * _VOTE_TIMEOUT_S)
         timeout_s = self._host.timers.scale_timeout_by_path(timeout_s, voter_ids)
-        self._election_s = now + timeout_s * (1 + self._host.random.random())
+        return timeout_s * (1 + self._host.random.random())
 
     def _is_leader_still_silent(self, now: float) -> bool:
         """A leader that others hear keeps this member for a while, and is not deposed meanwhile."""
@@ -535,5 +580,8 @@ class Group:
             if self._election and source > self._host.node_id:  # The vote may be split.
                 self._election_s = min(self._election_s, now + RECENT_CONTACT_S)
             return
-        vote = election.create_vote(log, request)
-        self._host.send_message(source, vote, key=("vote", log.group), priority=3)
+        self._send_vote(source, request)
+
+    def _send_vote(self, candidate: int, request: VoteRequest) -> None:
+        vote = election.create_vote(self.log, request)
+        self._host.send_message(candidate, vote, key=("vote", self.log.group), priority=3)

@@ -75,7 +75,7 @@ class Leader:
         """Of the last configuration that this leader has committed."""
         self.may_commit = False
         """This leader has committed a configuration that allows commits, and has sealed none."""
-        self.has_paused_clients = False
+        self.has_paused_clients = self.is_inviting = False
         self.withheld_at = math.inf
         """Since when acknowledgements have been withheld; see `admission.spread`."""
         self.first_index = self.propose_command(None)
@@ -120,11 +120,17 @@ class Leader:
         return self._log.last_index
 
     def propose_configuration(self, configuration: Configuration) -> None:
-        assert not self.is_configuration_pending
+        """It may supersede a pending one, if it has the same previous voters."""
+        self.is_inviting = False
         self._log.store_configuration(configuration)
         self._awaited = list(dict.fromkeys(self._awaited + self._list_in_sync_followers()))
         self.may_commit &= configuration.allows_commits
         self._host.counters["configurations"] += 1
+
+    def propose_invitation(self, configuration: Configuration) -> None:
+        """Send `configuration` only to the followers that are no voters, until it is superseded."""
+        self._log.store_configuration(configuration)
+        self.is_inviting = True
 
     def set_roles(self, roles: Mapping[int, Role]) -> None:
         """Make the replicas in `roles` the only followers."""
@@ -452,7 +458,7 @@ class Leader:
         """This leader's first configuration follows within seconds, and probes a witness too."""
         configuration = self._log.configuration
         return (
-            configuration.term < self._log.term
+            (configuration.term < self._log.term or self.is_inviting)
             and self.followers[follower].role is Role.WITNESS
             and configuration.get_voter(follower) is not None
         )
@@ -461,6 +467,8 @@ class Leader:
         configuration = self._log.configuration
         progress = self.followers[follower]
         is_invited = progress.incarnation is not None and not progress.sent_sequence
+        if self.is_inviting:
+            return is_invited and configuration.get_voter(follower) is None
         return (
             progress.sent_sequence < configuration.sequence
             and configuration.term == self._log.term

@@ -136,6 +136,8 @@ class VoteRequest(GroupMessage, frozen=True, tag=35):
     configuration_version: tuple[Unsigned, Unsigned]
     silent_leader: Unsigned | None = None
     """The sender stands only because it cannot hear this leader. A voter that can refuses."""
+    is_early: bool = False
+    """The sender is dormant, and leads only once the group is needed. A voter stays dormant too."""
 
 
 class Vote(GroupMessage, frozen=True, tag=36):

@@ -4,6 +4,9 @@ Without a new target, it adds members that have caught up, and names the new inc
 that have restarted. When an in-sync member is late, it seals the log until three copies exist
 again, or until waiting for the third has become pointless. The seal stays for as long as all
 copies would share one of several hosts.
+
+A pending configuration that allows no commits is superseded by one that does. Both need a quorum of
+the same committed voters, and nothing commits in between, so the first counts as never proposed.
 """
 
 import math
@@ -46,6 +49,11 @@ _DEFERRAL_S: Final = 1.0
 _COALESCING_S: Final = 3.0
 """A change that blocks no commit waits this long for the rest of the target to be ready, or as
 long as the last change has taken."""
+_INVITATION_TIMEOUT_S: Final = 3.0
+"""The first configuration waits this long for its new voters, since a second would need the distant
+first witnesses again."""
+_EMPTY_DELAY_S: Final = 10.0
+"""One without in-sync members only names voters, and waits this long for the members."""
 _NAMING_DELAY: Final = 5
 """Times the duration of the last change. Distant first witnesses are mostly replaced by then."""
 
@@ -80,6 +88,8 @@ class Reconfigurer:
         self._proposed_s, self._commit_delay_s = math.inf, 0.0
         """When the last configuration was proposed, and how long it has been pending."""
         self._deferred_id: int | None = None
+        self._may_supersede = False
+        """The last proposal allows no commits, and its previous voters are the committed ones."""
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
         """Since when those voters have been lost, and a change has been due."""
@@ -143,19 +153,31 @@ class Reconfigurer:
         if now >= self._free_bytes_expiry_at:
             self._free_bytes, self._free_bytes_expiry_at = {}, now + _FREE_BYTES_LIFETIME_S
         self._sealed_s = math.inf if current.allows_commits else min(self._sealed_s, now)
-        if leader.is_configuration_pending:
+        is_pending = leader.is_configuration_pending and not leader.is_inviting
+        if is_pending:
             self._commit_delay_s = now - self._proposed_s
-            return
-        self._proposed_s = now
+            if not self._may_supersede:
+                return
         is_degraded = len(current.in_sync) < MEMBER_COUNT or not current.allows_commits
         if is_degraded and set(self.target.members) - set(current.members):
             self._repaired_s = now
         self._allows_standby = now - self._repaired_s > _STANDBY_DELAY_S
         self._deferred_id = self._find_deferred_member(now)
         self._assign_roles()
+        if is_pending:
+            if (proposal := self._create_proposal(now)).allows_commits:
+                self._propose_configuration(now, proposal)
+            return
+        self._proposed_s = now
         unchanged = replace(current, term=log.term, sequence=current.sequence + 1)
         if current.previous_voters:  # It may be uncommitted, so its old voters must agree first.
+            self._may_supersede = False
             leader.propose_configuration(unchanged)
+            return
+        target_ids = {*self.target.members, *self.target.witnesses}
+        is_first = not current.in_sync and current.term < log.term
+        if is_first and not target_ids.issubset(current.list_voter_ids()):
+            leader.propose_invitation(unchanged)  # A replica stores only one of this term.
             return
         proposal = self._create_proposal(now)
         is_complete = self._is_complete(proposal)
@@ -176,10 +198,20 @@ class Reconfigurer:
                 False,
                 now - self._changed_s > _NAMING_DELAY * self._commit_delay_s,
             )
+        if not current.in_sync:
+            waited_s = now - self._changed_s
+            is_invited = target_ids.issubset(proposal.list_participant_ids())
+            is_urgent = is_urgent and (is_invited or waited_s > _INVITATION_TIMEOUT_S)
+            is_due &= bool(proposal.in_sync) or waited_s > _EMPTY_DELAY_S
         if (is_urgent and proposal.in_sync) or is_complete or is_due:
-            self._host.counters["member_changes"] += len({*proposal.members} - {*current.members})
-            leader.propose_configuration(proposal)
-            self._changed_s = math.inf
+            self._propose_configuration(now, proposal)
+
+    def _propose_configuration(self, now: float, proposal: Configuration) -> None:
+        new_members = set(proposal.members) - set(self._log.configuration.members)
+        self._host.counters["member_changes"] += len(new_members)
+        self._leader.propose_configuration(proposal)
+        self._proposed_s, self._changed_s = now, math.inf
+        self._may_supersede = not proposal.allows_commits
 
     def get_deadline(self, now: float) -> float:
         """Return when to poll again although no message has arrived; see `_is_late`."""
@@ -256,17 +288,20 @@ class Reconfigurer:
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
         voters, reserves = split_participants(self._host.plan, known, members, current)
         reserves = self._expire_reserves(now, voters, reserves)
-        is_joint = (voters, reserves) != (current.voters, current.reserves)
+        committed = current.voters, current.reserves
+        if current.previous_voters:
+            committed = current.previous_voters, current.previous_reserves
+        previous_voters, previous_reserves = ((), ()) if committed == (voters, reserves) else committed
         return Configuration(
             self._log.term,
             current.sequence + 1,
             (own_id, *sorted(set(members) - {own_id})),
             tuple(sorted(in_sync)),
             voters,
-            current.voters if is_joint else (),
+            previous_voters,
             sealed_end,
             reserves,
-            current.reserves if is_joint else (),
+            previous_reserves,
         )
 
     def _expire_reserves(self, now: float, voters: Voters, reserves: Voters) -> Voters:

@@ -1,8 +1,9 @@
-"""When a shard holds its first election. Until then it sends nothing.
+"""When a shard starts. Until then it sends only the votes of its first term.
 
 An unwritten shard needs none of its members, only a quorum of its first voters. So it stays
 dormant while the replicas crowd the entrance and fly in packs, and its voters watch each other
-through the mesh's routes. No choice here affects safety.
+through the mesh's routes. Its first leader collects the votes right after its take-off, while the
+voters are still near and the air is free. No choice here affects safety.
 """
 
 from typing import Final
@@ -17,6 +18,8 @@ _WITNESS_DELAY_S: Final = 30.0
 _CLIENT_TIMEOUT_S: Final = 2.0
 """A voter that a client has asked leaves this much time to the first candidate."""
 _FLIGHT_MARGIN: Final = 1.5
+_EARLY_VOTE_DELAY_S: Final = 5.0
+"""After the take-off. The first replicas have heard each other's beacons by then."""
 
 
 class Dormancy:
@@ -29,6 +32,8 @@ class Dormancy:
         flight_s = float(estimate_flight_s(plan, plan.entrance, context.placement.centers[shard]))
         self._end_s = now + launch_s + _FLIGHT_MARGIN * flight_s + _MISSING_TIMEOUT_S
         self._end_s += _WITNESS_DELAY_S * (context.node_id not in configuration.members)
+        takeoff_s = plan.get_launch_time_s(configuration.members[0]) - plan.sortie.start_s
+        self.early_vote_s = now + takeoff_s + _EARLY_VOTE_DELAY_S
         voter_ids = (*configuration.members, *reversed(configuration.list_voter_ids()))
         self._routed_s = dict.fromkeys(voter_ids, now + launch_s)
         """When each voter last had a route, in the order in which they stand."""

@@ -27,6 +27,7 @@ from tilemesh.replication.storage.shard_log import ShardLog
 _PLAN_INTERVAL_S: Final = 3.0
 _REPAIR_INTERVAL_S: Final = 0.9
 _MOVE_INTERVAL_S: Final = 12.0
+_WITNESS_MOVE_INTERVAL_S: Final = 30.0
 _HOLD_DOWN_S: Final = 20.0
 _WITNESS_MOVE_DISTANCE: Final = 1.5
 """This near to the tiles, also a leader that is not yet placed takes the witnesses around it."""
@@ -110,14 +111,16 @@ class Placer:
 
     def _has_failed(self, now: float, member: int) -> bool:
         """A silent member gets time to return, unless this leader has the only other copy, or
-        clients wait at a sealed log.
+        clients wait at a sealed log, or the log is still empty and the member has no route.
         """
         leader, configuration = self.leader, self._log.configuration
         followers = [n for n in configuration.in_sync if n in leader.followers]
         late_ids = [n for n in followers if leader.is_late(now, n)]
         is_awaited = configuration.sealed_end is not None and leader.has_waiting_clients
+        is_missing = not (configuration.in_sync or self._context.mesh.has_route(member))
         return (
-            (member in late_ids and (is_awaited or len(late_ids) == len(followers) > 1))
+            is_missing
+            or (member in late_ids and (is_awaited or len(late_ids) == len(followers) > 1))
             or leader.is_unresponsive(now, member)
             or self._reconfigurer.is_lost(now, member)
         )
@@ -132,13 +135,16 @@ class Placer:
             self._successor = self._find_nearer_leader(relays, candidates)
         may_move &= not is_repairing
         is_placed = self._is_placed()
+        may_move_witnesses = now - self._moved_s >= _WITNESS_MOVE_INTERVAL_S and (
+            is_placed or self._measure_own_distance() < _WITNESS_MOVE_DISTANCE
+        )
         situation = Situation(
             Candidate(context.node_id, context.plan.get_floor(context.get_position()[2]), 0),
             members,
             previous,
             None if is_repairing or self._successor is None else candidates[self._successor],
             may_move and is_placed,
-            may_move and (is_placed or self._measure_own_distance() < _WITNESS_MOVE_DISTANCE),
+            may_move and may_move_witnesses,
             now - self.leader.withheld_at > _SPREAD_DELAY_S,
             self.leader.standby_lag_bytes if is_repairing else None,
         )

@@ -219,6 +219,8 @@ class Shard:
         self._gap_repair.send_query(now)
         if self._dormancy and group.is_dormant:
             if not self._dormancy.is_over(now):
+                if now >= self._dormancy.early_vote_s:
+                    group.collect_early_votes(now)
                 return
             rank = self._dormancy.list_candidates(now).index(self._context.node_id)
             group.start_launch(now, rank)
