@@ -53,7 +53,8 @@ class RequestTimers:
         """Return the time after which the reply to one attempt is overdue."""
         cost = self._mesh.estimate_cost(destination)
         path_s = _TIMEOUT_PER_HOP_S * cost if _MAX_LINK_COST < cost < math.inf else 0
-        min_s = self._min_timeout_s + max(0, min(path_s, _MAX_PATH_TIMEOUT_S) - MIN_TIMEOUT_S)
+        path_s = min(path_s, self.scale_timeout_by_load(_MAX_PATH_TIMEOUT_S))
+        min_s = self._min_timeout_s + max(0, path_s - MIN_TIMEOUT_S)
         estimator = self._round_trips.get(destination)
         return estimator.get_timeout_s(min_s, _MAX_TIMEOUT_S) if estimator else min_s
 

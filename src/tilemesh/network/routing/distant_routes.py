@@ -23,7 +23,7 @@ _COST_PER_RANGE: Final = 2 * HOP_COST
 _OFFER_DISTANCE: Final = 1.5
 """In radio ranges. The offers for a farther relay are tens of seconds old on a busy mesh."""
 _DETOUR_RATIO: Final = 1.5
-_FLYING_RECORD_LIFETIME_S: Final = 15.0
+_FLYING_RECORD_LIFETIME_S: Final = 10.0
 
 Candidate = tuple[int, NeighbourEntry]
 """A neighbour, after its cost to the target."""
@@ -83,8 +83,11 @@ class PositionGuide:
         distance = estimate_distance(self._plan, self._neighbours.position, station)
         return HOP_COST + _COST_PER_RANGE * distance if distance > _SCOPE_DISTANCE else math.inf
 
-    def is_distant(self, now: float, target: int) -> bool:
-        return self._measure_distance(now, target) > _OFFER_DISTANCE
+    def has_current_offers(self, now: float, target: int) -> bool:
+        """Offers take several seconds per hop, so they follow the trail of a relay that flies."""
+        record = self._directory.records.get(target)
+        is_landed = record is not None and record.is_landed
+        return is_landed and self._measure_distance(now, target) <= _OFFER_DISTANCE
 
     def is_detour(self, now: float, target: int, path: ReversePath) -> bool:
         """Return whether `path` is so long that the straight way to `target` is likely blocked."""

@@ -1,6 +1,6 @@
 """Chooses each packet's next hop from the first of these that has one:
 
-1. the neighbours that are nearer to the target's position, while it is distant;
+1. the neighbours that are nearer to the target's position, while it is distant or flies;
 2. the costs that neighbours advertise, for a target in the scope;
 3. the neighbours that are nearer to its position;
 4. the reverse path of its latest packet.
@@ -192,8 +192,7 @@ class Router:
     def _has_dead_end(self, now: float, target: int) -> bool:
         """Return whether forwarding toward the position of `target` is likely to fail."""
         path = self.reverse_paths.get_path(target)
-        is_requested = target in self._neighbours.destinations.requests.requested_at
-        return is_requested or bool(path and self._guide.is_detour(now, target, path))
+        return bool(path and self._guide.is_detour(now, target, path))
 
     def _list_distant_candidates(
         self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
@@ -203,7 +202,7 @@ class Router:
             packet.bound < POSITION_BASE_COST
             or not self._context.is_router(self._node_id)
             or target in self._neighbours.entries
-            or not self._guide.is_distant(now, target)
+            or self._guide.has_current_offers(now, target)
             or self._has_dead_end(now, target)
         ):
             return []

@@ -221,8 +221,12 @@ class Reconfigurer:
 
     def has_caught_up(self, replica: int) -> bool:
         progress = self._leader.followers[replica]
-        min_index = self._leader.max_commit_index if self._log.configuration.in_sync else 0
-        return progress.incarnation is not None and progress.match_index >= min_index
+        if not self._log.configuration.in_sync:
+            return progress.replied_round > 0  # Its vote may be minutes old.
+        return (
+            progress.incarnation is not None
+            and progress.match_index >= self._leader.max_commit_index
+        )
 
     def _may_be_named(self, replica: int) -> bool:
         """Return whether `replica` would keep its copy id through a restart."""
@@ -291,7 +295,9 @@ class Reconfigurer:
         committed = current.voters, current.reserves
         if current.previous_voters:
             committed = current.previous_voters, current.previous_reserves
-        previous_voters, previous_reserves = ((), ()) if committed == (voters, reserves) else committed
+        previous_voters, previous_reserves = (
+            ((), ()) if committed == (voters, reserves) else committed
+        )
         return Configuration(
             self._log.term,
             current.sequence + 1,

@@ -28,6 +28,7 @@ _PLAN_INTERVAL_S: Final = 3.0
 _REPAIR_INTERVAL_S: Final = 0.9
 _MOVE_INTERVAL_S: Final = 12.0
 _WITNESS_MOVE_INTERVAL_S: Final = 30.0
+_LANDING_TIMEOUT_S: Final = 40.0
 _HOLD_DOWN_S: Final = 20.0
 _WITNESS_MOVE_DISTANCE: Final = 1.5
 """This near to the tiles, also a leader that is not yet placed takes the witnesses around it."""
@@ -73,7 +74,7 @@ class Placer:
         self._transfer_interval_s = _TRANSFER_INTERVAL_S / 2
         self._failed_s: dict[int, float] = {}
         self._is_repairing = False
-        self._overload_s = math.inf
+        self._overload_s = self._started_s = math.inf
         self._overload_index = 0
 
     def poll(self, now: float) -> None:
@@ -143,7 +144,7 @@ class Placer:
             members,
             previous,
             None if is_repairing or self._successor is None else candidates[self._successor],
-            may_move and is_placed,
+            may_move and is_placed and not self._awaits_landing(now, candidates),
             may_move and may_move_witnesses,
             now - self.leader.withheld_at > _SPREAD_DELAY_S,
             self.leader.standby_lag_bytes if is_repairing else None,
@@ -157,6 +158,13 @@ class Placer:
         if is_repairing and not self._is_repairing and len(target.members) == MEMBER_COUNT:
             context.counters["replacements"] += 1
         self._is_repairing = is_repairing
+
+    def _awaits_landing(self, now: float, candidates: dict[int, Candidate]) -> bool:
+        """The first members fly to the stations around the tiles, and are the best choice there."""
+        self._started_s = min(self._started_s, now)
+        members = (candidates.get(member) for member in self._log.configuration.members)
+        is_flying = any(member and not member.is_landed for member in members)
+        return is_flying and now - self._started_s < _LANDING_TIMEOUT_S
 
     def _list_tablets(self, now: float) -> list[Candidate]:
         plan, mesh = self._context.plan, self._context.mesh
