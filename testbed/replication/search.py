@@ -672,6 +672,34 @@ class RevivalSearch(FaultSearch):
         )
 
 
+class LaunchSearch(HealingSearch):
+    """Faults strike while the shards are dormant, before and after their early votes."""
+
+    replica_counts = (3, 5, 7, 12, 14)
+
+    def __init__(self, seed):
+        super().__init__(seed)
+        cluster, self._client_start_s = self.cluster, self.random.uniform(5, 40)
+        for replica in cluster.replicas.values():
+            replica.is_landed = False
+        cluster.filter_message = lambda source, *_: (
+            source in cluster.nodes or cluster.now > self._client_start_s
+        )
+
+    def _get_fault_weights(self):
+        if self.cluster.now < self._client_start_s:
+            return {self._crash: 2, self._cut_links: 3, self._partition: 2, self._roll_back: 1}
+        return super()._get_fault_weights()
+
+
+class TwoCopySearch(HealingSearch):
+    """Every third copy counts as slow, so two members commit while it is made."""
+
+    def run(self):
+        with mock.patch.object(reconfiguration, "_SHORT_COPY_BYTES", -1):
+            return self._run_faults()
+
+
 SEARCH_TYPES = (
     FaultSearch,
     SlowApplySearch,
@@ -680,6 +708,8 @@ SEARCH_TYPES = (
     SealSearch,
     OldDiskSearch,
     RevivalSearch,
+    LaunchSearch,
+    TwoCopySearch,
 )
 
 

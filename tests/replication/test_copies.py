@@ -157,3 +157,41 @@ def test_members_in_a_pack_take_a_landed_one_on_another_floor_before_the_first_a
     holders, writer = record_holders(cluster), Writer(cluster)
     cluster.run_until(lambda: len(writer.acknowledged_s) > 5, 15)
     assert all(12 in replicas for replicas in holders)
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_two_members_commit_during_a_slow_copy_and_acknowledge_only_after_it(role):
+    cluster = start_cluster(replica_count=9, max_base_age=16)
+    writers = [Writer(cluster, think_s=0.1, padding_bytes=200) for _ in range(3)]
+    cluster.run_until(lambda: len(cluster.merges) > 40, 60)
+    members = cluster.get_configuration().members
+    recipients = set(members)
+    cluster.filter_message = lambda _, to, message: (
+        to in recipients or not (isinstance(message, Append) and message.entries)
+    )
+    cluster.replace_disk(members[0] if role == "leader" else members[1])
+    cluster.run_for(1)
+    holders = record_holders(cluster)
+    cluster.run_until(lambda: any(writer.counts[Status.WITHHELD] for writer in writers), 9)
+    cluster.run_for(10)
+    assert not holders
+    assert not cluster.list_infos()[cluster.find_leader()].is_withholding  # No tablet archives.
+    recipients.update(cluster.replicas)
+    cluster.run_until(lambda: len(holders) > 10, 30)
+    assert min(map(len, holders)) >= 3
+
+
+def test_seal_that_lacks_its_quorum_does_not_delay_the_repair():
+    cluster = start_cluster(replica_count=9)
+    writer = Writer(cluster)
+    members = cluster.get_configuration().members
+
+    def drop_seal_for_witnesses(_, to, message):
+        is_seal = isinstance(message, Append) and message.configuration
+        is_seal = is_seal and message.configuration.sealed_end
+        return not is_seal or to in members or to == cluster.get_group(1).reconfigurer.target[0][-1]
+
+    cluster.filter_message = drop_seal_for_witnesses
+    cluster.replace_disk(members[1])
+    start_s = cluster.now
+    cluster.run_until(lambda: any(t > start_s + 1 for t in writer.acknowledged_s), 12)

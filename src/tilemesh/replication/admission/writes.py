@@ -5,8 +5,8 @@ to this leader after the request arrived and has not restarted since, as far as 
 That the entry is committed is not enough: its other holders may have lost their disks.
 
 If those confirmations come from floors that one collapse can destroy, the answer is `WITHHELD`
-until they spread or a tablet has archived the entry. Readers see the delta meanwhile, and its scout
-keeps the samples.
+until they spread or a tablet has archived the entry. So it is while a lost member's replacement is
+catching up. Readers see the delta meanwhile, and its scout keeps the samples.
 """
 
 import math
@@ -133,6 +133,7 @@ class WriteServer:
         """
         leader = self.leader
         has_unchecked_deltas = not self._has_checked_spread and self._log.record.outcome_count > 0
+        has_unchecked_deltas &= not leader.awaits_third_copy
         if leader.withheld_at < math.inf or (
             has_unchecked_deltas and leader.is_stored(leader.first_index)
         ):
@@ -366,7 +367,8 @@ class WriteServer:
     ) -> None:
         """Every in-sync member has confirmed the entry, and reported its floor in that reply."""
         status = Status.WITHHELD
-        if self.check_spread(now) or self._archive_server.has_entry(outcome.index):
+        has_copies = not self.leader.awaits_third_copy and self.check_spread(now)
+        if has_copies or self._archive_server.has_entry(outcome.index):
             awaits_archive = self._archive_server.awaits_archive(outcome.index)
             status = Status.UNARCHIVED if awaits_archive else Status.APPLIED
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD

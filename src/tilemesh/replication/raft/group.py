@@ -68,6 +68,8 @@ class Group:
         """The (candidate, nonce) that has this replica's vote in the current term."""
         self._voted_s = -math.inf
         self._silent_leader: int | None = None
+        self._lost_leader: tuple[int, float] | None = None
+        """The last leader if it stopped answering, and when it was first asked."""
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
@@ -381,6 +383,7 @@ class Group:
         if self.leader or (self.follower and self.follower.leader != leader):
             raise DivergedLogError(log.group, f"term {log.term} has two leaders")
         self._election, self._vote, self._probe_s = None, _CLOSED_VOTE, now
+        self._lost_leader = None
         self.follower = self.follower or Follower(self._host, log, now, leader, append.commit_index)
         self.follower.handle_append(now, append)
         for replica in append.silent_ids:
@@ -429,6 +432,7 @@ class Group:
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
             self._drop_leader(now, follower.leader)
+            self._lost_leader = follower.leader, follower.asked_s
             is_heard = now - self._host.mesh.get_last_heard(follower.leader) <= RECENT_CONTACT_S
             self._silent_leader = None if is_heard else follower.leader
         elif now >= self._probe_s and (follower.asked_s < now or follower.needs_probe(now)):
@@ -536,6 +540,11 @@ class Group:
         self._host.counters["elections"] += 1
         for vote in votes:
             self._record_voter(vote)
+        if self._lost_leader:  # Its timeout need not begin again.
+            node_id, asked_s = self._lost_leader
+            progress, self._lost_leader = self.leader.followers.get(node_id), None
+            if progress and progress.incarnation is None:
+                progress.waiting_s = asked_s
 
     def _record_voter(self, vote: Vote) -> None:
         """Knowing the incarnation saves a round trip before the first configuration."""

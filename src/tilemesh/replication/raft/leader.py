@@ -76,6 +76,8 @@ class Leader:
         self.may_commit = False
         """This leader has committed a configuration that allows commits, and has sealed none."""
         self.has_paused_clients = self.is_inviting = False
+        self.awaits_third_copy = False
+        """Two members commit, but no delta is acknowledged while another is catching up."""
         self.withheld_at = math.inf
         """Since when acknowledgements have been withheld; see `admission.spread`."""
         self.first_index = self.propose_command(None)

@@ -2,7 +2,8 @@
 
 Without a new target, it adds members that have caught up, and names the new incarnations of voters
 that have restarted. When an in-sync member is late, it seals the log until three copies exist
-again, or until waiting for the third has become pointless. The seal stays for as long as all
+again, or until waiting for the third has become pointless. If clients wait and that copy is slow,
+two members commit meanwhile, and only the acknowledgements wait. The seal stays for as long as all
 copies would share one of several hosts.
 
 A pending configuration that allows no commits is superseded by one that does. Both need a quorum of
@@ -34,7 +35,9 @@ _STUCK_TIMEOUT_S: Final = 45.0
 _STANDBY_DELAY_S: Final = 15.0
 """The next standby's copy waits for this repair, and for others that the same loss caused."""
 _LONG_COPY_TIMEOUT_S: Final = 12.0
-"""A sealed log waits this long for a third member that is far behind."""
+"""Acknowledgements wait this long for a third member that is far behind."""
+_SHORT_COPY_BYTES: Final = 4000
+"""Commits wait for a third member that lacks no more. It needs about as long as one more change."""
 _THIRD_COPY_TIMEOUT_S: Final = 40.0
 _FLASH_BYTES_PER_LOG_BYTE: Final = 6
 """With outcomes, tile states and indexes, a long log takes three times its size. It also grows."""
@@ -84,7 +87,11 @@ class Reconfigurer:
         """Since when this leader has known each reserve as one."""
         self._free_bytes: dict[int, int | None] = {}
         self._free_bytes_expiry_at = -math.inf
-        self._sealed_s = math.inf
+        self._sealed_s = self._degraded_s = math.inf
+        """Since when no commit is allowed, and since when a third copy has been awaited."""
+        leader.awaits_third_copy = (
+            len(log.configuration.in_sync) == MEMBER_COUNT - 1 and self._has_spare_replicas
+        )
         self._proposed_s, self._commit_delay_s = math.inf, 0.0
         """When the last configuration was proposed, and how long it has been pending."""
         self._deferred_id: int | None = None
@@ -153,6 +160,7 @@ class Reconfigurer:
         if now >= self._free_bytes_expiry_at:
             self._free_bytes, self._free_bytes_expiry_at = {}, now + _FREE_BYTES_LIFETIME_S
         self._sealed_s = math.inf if current.allows_commits else min(self._sealed_s, now)
+        self._update_third_copy_wait(now)
         is_pending = leader.is_configuration_pending and not leader.is_inviting
         if is_pending:
             self._commit_delay_s = now - self._proposed_s
@@ -209,6 +217,8 @@ class Reconfigurer:
     def _propose_configuration(self, now: float, proposal: Configuration) -> None:
         new_members = set(proposal.members) - set(self._log.configuration.members)
         self._host.counters["member_changes"] += len(new_members)
+        if proposal.allows_commits and not self._is_unchanged(proposal.in_sync):
+            self._leader.awaits_third_copy |= self._awaits_third_copy(now, proposal.in_sync)
         self._leader.propose_configuration(proposal)
         self._proposed_s, self._changed_s = now, math.inf
         self._may_supersede = not proposal.allows_commits
@@ -356,18 +366,37 @@ class Reconfigurer:
         index = max(log.commit_index, self._leader.first_index - 1)
         return log.get_term(index), index
 
+    def _is_unchanged(self, in_sync: tuple[int, ...]) -> bool:
+        current = self._log.configuration
+        return current.allows_commits and set(in_sync) == set(current.in_sync)
+
     def _allows_two_copies(self, now: float, in_sync: tuple[int, ...]) -> bool:
-        """A late member may hold the log, so the next two losses would cost only new entries."""
-        current, followers = self._log.configuration, self._leader.followers
-        if current.allows_commits and set(in_sync) == set(current.in_sync):
+        if self._is_unchanged(in_sync) or not self._awaits_third_copy(now, in_sync):
             return True
+        missing_bytes = self._log.estimate_bytes_after(max(self._list_spare_indices(now, in_sync)))
+        return self._leader.has_waiting_clients and missing_bytes > _SHORT_COPY_BYTES
+
+    def _awaits_third_copy(self, now: float, in_sync: tuple[int, ...]) -> bool:
+        """A late member may hold the log, so the next two losses would cost only new entries."""
+        if len(in_sync) == MEMBER_COUNT or not (indices := self._list_spare_indices(now, in_sync)):
+            return False
+        is_long = self._is_far_behind(max(indices))
+        return now - self._degraded_s < (_LONG_COPY_TIMEOUT_S if is_long else _THIRD_COPY_TIMEOUT_S)
+
+    def _list_spare_indices(self, now: float, in_sync: tuple[int, ...]) -> list[int]:
+        """Return the match index of each replica that could become the third member."""
         candidates = {*self.target.members, *self.target.witnesses} - {*in_sync}
         candidates = set(filter(self.has_room, candidates - {*self._host.plan.tablet_ids}))
-        indices = [followers[r].match_index for r in candidates if not self._is_late(now, r)]
-        if not indices:
-            return True
-        is_long = self._is_far_behind(max(indices))
-        return now - self._sealed_s >= (_LONG_COPY_TIMEOUT_S if is_long else _THIRD_COPY_TIMEOUT_S)
+        followers = self._leader.followers
+        return [followers[r].match_index for r in candidates if not self._is_late(now, r)]
+
+    def _update_third_copy_wait(self, now: float) -> None:
+        """A wait that has ended does not begin again before the next loss."""
+        leader, current = self._leader, self._log.configuration
+        if leader.awaits_third_copy and current.allows_commits:
+            leader.awaits_third_copy = self._awaits_third_copy(now, current.in_sync)
+        is_waiting = leader.awaits_third_copy or not current.allows_commits
+        self._degraded_s = min(self._degraded_s, now) if is_waiting else math.inf
 
     def _is_late(self, now: float, replica: int) -> bool:
         """Three replicas cannot outlast two losses, so they do not wait for the slowest."""

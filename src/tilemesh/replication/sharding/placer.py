@@ -204,6 +204,7 @@ class Placer:
         is_awaited = self.leader.withheld_at <= now and node_id in self._log.configuration.in_sync
         if is_awaited and progress and progress.floor is not None:
             floor = progress.floor  # Acknowledgements depend on this one, whatever beacons say.
+        has_failed = self._is_unusable(now, node_id)
         return Candidate(
             node_id,
             floor,
@@ -213,10 +214,11 @@ class Placer:
             + _SPREAD_COST * ((node_id + self._log.group) % MEMBER_COUNT),
             relay.is_landed,
             is_known and (relay.is_landed or is_heard or is_ahead),
-            not self._is_unusable(now, node_id)
+            not has_failed
             and self._reconfigurer.has_room(node_id)
             and (is_member or context.detector.get_suspicion(now, node_id) < Suspicion.DOWN),
             self._log.estimate_bytes_after(progress.match_index if progress else 0),
+            has_failed,
         )
 
     def _measure_own_distance(self) -> float:

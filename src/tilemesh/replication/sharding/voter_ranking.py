@@ -34,6 +34,8 @@ class Candidate(NamedTuple):
     """As a member: it answers, and has room for the log."""
     missing_bytes: int = 0
     """Of the log."""
+    has_failed: bool = False
+    """It has stopped answering as a member, so it would soon be replaced as a witness too."""
 
 
 class Situation(NamedTuple):
@@ -155,6 +157,7 @@ def _rank_witness(
     is_new = candidate.node_id not in situation.previous.members + situation.previous.witnesses
     return (
         count_host_excess(plan, (voter.node_id for voter in chosen), candidate.node_id),
+        candidate.has_failed,
         is_new and not situation.may_move_witnesses,
         is_new and not candidate.is_landed,
         exceeds_floor_quota((voter.floor for voter in chosen), candidate.floor),
