@@ -11,7 +11,7 @@ from tilemesh.replication.registers.membership import Candidate
 from tilemesh.replication.registers.messages import LEASE_S, RegisterRequest
 from tilemesh.replication.registers.writes import Write, Writer, is_operator_state
 
-_FLIGHT_COST: Final = 8.0
+_FLIGHT_COST: Final = 3.0
 """In hops. A flying replica will soon be elsewhere."""
 
 

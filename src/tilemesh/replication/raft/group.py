@@ -107,7 +107,11 @@ class Group:
         """Whether the group knows this replica only from before its last start."""
         if self.is_member:
             return not self._was_in_sync
-        voters = self.log.configuration.list_participants()
+        configuration = self.log.configuration
+        next_ids = [node.node_id for node in configuration.voters + configuration.reserves]
+        if self.follower and self._is_voter() and self._host.node_id not in next_ids:
+            return False  # The leader is dismissing it, so it need not ask to be named.
+        voters = configuration.list_participants()
         return self.log.incarnation not in voters and (self._may_be_voter or self._is_voter())
 
     @property

@@ -313,6 +313,8 @@ class Leader:
         if now >= self._transfer_end_s:
             self._successor, self._transfer_end_s = None, math.inf
         for follower, progress in self.followers.items():
+            if self._awaits_configuration(follower):
+                continue
             is_member = progress.role is Role.MEMBER
             poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
             if progress.waiting_s < math.inf:

@@ -89,6 +89,8 @@ class Reconfigurer:
         self._free_bytes_expiry_at = -math.inf
         self._sealed_s = self._degraded_s = math.inf
         """Since when no commit is allowed, and since when a third copy has been awaited."""
+        self._degraded_index = log.last_index
+        """The end of the log at `_degraded_s`."""
         leader.awaits_third_copy = (
             len(log.configuration.in_sync) == MEMBER_COUNT - 1 and self._has_spare_replicas
         )
@@ -380,7 +382,9 @@ class Reconfigurer:
         """A late member may hold the log, so the next two losses would cost only new entries."""
         if len(in_sync) == MEMBER_COUNT or not (indices := self._list_spare_indices(now, in_sync)):
             return False
-        is_long = self._is_far_behind(max(indices))
+        missing_bytes = self._log.estimate_bytes_after(max(indices))
+        missing_bytes -= self._log.estimate_bytes_after(self._degraded_index)
+        is_long = missing_bytes > self._leader.standby_lag_bytes
         return now - self._degraded_s < (_LONG_COPY_TIMEOUT_S if is_long else _THIRD_COPY_TIMEOUT_S)
 
     def _list_spare_indices(self, now: float, in_sync: tuple[int, ...]) -> list[int]:
@@ -397,6 +401,8 @@ class Reconfigurer:
             leader.awaits_third_copy = self._awaits_third_copy(now, current.in_sync)
         is_waiting = leader.awaits_third_copy or not current.allows_commits
         self._degraded_s = min(self._degraded_s, now) if is_waiting else math.inf
+        if not is_waiting:
+            self._degraded_index = self._log.last_index
 
     def _is_late(self, now: float, replica: int) -> bool:
         """Three replicas cannot outlast two losses, so they do not wait for the slowest."""

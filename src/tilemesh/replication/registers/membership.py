@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import Final, NamedTuple
 
 from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.stations import get_station
 from tilemesh.replication.registers.messages import Configuration, Configurations
 
 HOLDER_COUNT: Final = 5
@@ -26,8 +27,13 @@ def join_configurations(first: Configurations, second: Configurations) -> Config
 
 
 def create_initial_configurations(plan: MissionPlan) -> Configurations:
-    """Return the replicas that launch first, which are at the entrance until then."""
-    candidates = [Candidate(node_id, 0, 0) for node_id in plan.replica_ids]
+    """Return the replicas whose stations are on the floors nearest to the entrance.
+
+    Those for far floors fly in one pack, and every poll of them would cross the building.
+    """
+    floors = {n: plan.get_floor(get_station(plan, n)[2]) for n in plan.replica_ids}
+    entrance_floor = plan.get_floor(plan.entrance[2])
+    candidates = [Candidate(n, floor, abs(floor - entrance_floor)) for n, floor in floors.items()]
     return (Configuration(0, select_holders(plan, candidates)),)
 
 
