@@ -378,6 +378,8 @@ class TileWriter(ABC, Generic[_Delta]):
     def _follow_leader(self, now: float, leader: int, redirect: Redirect) -> None:
         """Reads that are paused are dropped, so that they occupy no slot."""
         self._resume_s[redirect.shard] = resume_s = now + min(redirect.pause_s, _MAX_PAUSE_S)
+        if not redirect.pause_s and redirect.shard in self._withheld:
+            self._withheld[redirect.shard].release_writes(now)
         for write in self._list_shard_writes(redirect.shard):
             if redirect.pause_s and write.request is not None:
                 del self._writes[write.tile]

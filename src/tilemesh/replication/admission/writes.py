@@ -89,6 +89,7 @@ class WriteServer:
         self._queued_bases: list[tuple[int, ReadRequest]] = []
         self.congestion_end_s = -math.inf
         self._has_checked_spread = False
+        self._withheld_clients: set[int] = set()
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
         )
@@ -138,6 +139,15 @@ class WriteServer:
             has_unchecked_deltas and leader.is_stored(leader.first_index)
         ):
             self.check_spread(now)
+
+    def pop_released_clients(self, now: float) -> set[int]:
+        """Return the scouts that got `WITHHELD`, once their deltas can be acknowledged."""
+        leader, clients = self.leader, self._withheld_clients
+        is_ready = clients and not leader.awaits_third_copy and leader.is_stored(leader.first_index)
+        if not (is_ready and self.check_spread(now)):
+            return set()
+        self._withheld_clients = set()
+        return clients
 
     def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
         outcome = self._machine.get_final_outcome(delta)
@@ -371,6 +381,8 @@ class WriteServer:
         if has_copies or self._archive_server.has_entry(outcome.index):
             awaits_archive = self._archive_server.awaits_archive(outcome.index)
             status = Status.UNARCHIVED if awaits_archive else Status.APPLIED
+        if status == Status.WITHHELD and len(self._withheld_clients) < _MAX_PENDING_COUNT:
+            self._withheld_clients.add(client)
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
         version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.
         self._send_outcome(client, delta, status, version)

@@ -463,16 +463,16 @@ class Leader:
         configuration = self._log.configuration
         return (
             (configuration.term < self._log.term or self.is_inviting)
-            and self.followers[follower].role is Role.WITNESS
+            and self.followers[follower].role is not Role.MEMBER
             and configuration.get_voter(follower) is not None
         )
 
     def _needs_configuration(self, follower: int) -> bool:
         configuration = self._log.configuration
         progress = self.followers[follower]
-        is_invited = progress.incarnation is not None and not progress.sent_sequence
         if self.is_inviting:
-            return is_invited and configuration.get_voter(follower) is None
+            return not progress.sent_sequence and configuration.get_voter(follower) is None
+        is_invited = progress.incarnation is not None and not progress.sent_sequence
         return (
             progress.sent_sequence < configuration.sequence
             and configuration.term == self._log.term

@@ -52,6 +52,8 @@ _DEFERRAL_S: Final = 1.0
 _COALESCING_S: Final = 3.0
 """A change that blocks no commit waits this long for the rest of the target to be ready, or as
 long as the last change has taken."""
+_WITNESS_COALESCING_S: Final = 12.0
+"""Replaces that if a change only moves some of the witnesses that the target moves."""
 _INVITATION_TIMEOUT_S: Final = 3.0
 """The first configuration waits this long for its new voters, since a second would need the distant
 first witnesses again."""
@@ -208,6 +210,8 @@ class Reconfigurer:
                 False,
                 now - self._changed_s > _NAMING_DELAY * self._commit_delay_s,
             )
+        if leader.may_commit and self._moves_only_live_witnesses(proposal):
+            is_due &= now - self._changed_s > _WITNESS_COALESCING_S
         if not current.in_sync:
             waited_s = now - self._changed_s
             is_invited = target_ids.issubset(proposal.list_participant_ids())
@@ -215,6 +219,17 @@ class Reconfigurer:
             is_due &= bool(proposal.in_sync) or waited_s > _EMPTY_DELAY_S
         if (is_urgent and proposal.in_sync) or is_complete or is_due:
             self._propose_configuration(now, proposal)
+
+    def _moves_only_live_witnesses(self, proposal: Configuration) -> bool:
+        current = self._log.configuration
+        kept = [voter for voter in proposal.voters if current.get_voter(voter.node_id)]
+        return (
+            (proposal.members, proposal.in_sync) == (current.members, current.in_sync)
+            and proposal.allows_commits
+            and len(kept) < len(proposal.voters) == len(current.voters)
+            and set(kept) <= set(current.voters)
+            and not self._lost_ids
+        )
 
     def _propose_configuration(self, now: float, proposal: Configuration) -> None:
         new_members = set(proposal.members) - set(self._log.configuration.members)

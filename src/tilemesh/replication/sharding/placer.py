@@ -145,7 +145,7 @@ class Placer:
             previous,
             None if is_repairing or self._successor is None else candidates[self._successor],
             may_move and is_placed and not self._awaits_landing(now, candidates),
-            may_move and may_move_witnesses,
+            may_move_witnesses and (may_move or not self._log.configuration.in_sync),
             now - self.leader.withheld_at > _SPREAD_DELAY_S,
             self.leader.standby_lag_bytes if is_repairing else None,
         )

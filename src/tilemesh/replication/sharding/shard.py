@@ -239,6 +239,7 @@ class Shard:
                 self._context.send_message(tablet_id, report, key=("copy", self.log.group))
         if writes := self._get_current_write_server():
             writes.poll_spread(now)
+            self._announce_leadership(writes.pop_released_clients(now))
             writes.hand_over_if_flash_is_low(now)
             self._context.counters["expired_grants"] += writes.grants.expire_writers(now)
 

@@ -15,6 +15,7 @@ from tilemesh.replication.raft.reconfiguration import Target
 
 _MEMBER_MOVE_COST: Final = 0.6
 _WITNESS_MOVE_COST: Final = 2.5
+_MIN_QUORUM_GAIN: Final = 1.0
 _MAX_COPY_COST: Final = 1.5
 _COPY_BYTES_PER_COST: Final = 100_000
 
@@ -57,6 +58,32 @@ class Situation(NamedTuple):
 def choose_voters(
     plan: MissionPlan, situation: Situation, candidates: Sequence[Candidate]
 ) -> Target:
+    """Witnesses move only if that spreads the voters further, or makes a quorum much nearer."""
+    member_count, voters = _list_voters(plan, situation, candidates)
+    if situation.may_move_witnesses:
+        _, kept = _list_voters(plan, situation._replace(may_move_witnesses=False), candidates)
+        if _rank_voters(plan, voters, _MIN_QUORUM_GAIN) >= _rank_voters(plan, kept, 0):
+            voters = kept
+    node_ids = tuple(voter.node_id for voter in voters)
+    voter_count = _count_useful_voters([voter.floor for voter in voters])
+    return Target(node_ids[:member_count], node_ids[member_count:voter_count])
+
+
+def _rank_voters(plan: MissionPlan, voters: list[Candidate], extra_cost: float) -> _Rank:
+    """The cost is that of the farthest voter in a quorum, after the loss of a near one."""
+    floors = [voter.floor for voter in voters]
+    costs = sorted(voter.cost for voter in voters)
+    return (
+        sum(exceeds_floor_quota(floors[:index], floor) for index, floor in enumerate(floors)),
+        sum(voter.node_id in plan.tablet_ids for voter in voters),
+        costs[min(len(costs) // 2 + 1, len(costs) - 1)] + extra_cost,
+    )
+
+
+def _list_voters(
+    plan: MissionPlan, situation: Situation, candidates: Sequence[Candidate]
+) -> tuple[int, list[Candidate]]:
+    """Return the count of members, and all voters with those first."""
     chosen = [situation.leader, *filter(None, [situation.successor])]
 
     def add_voters(
@@ -76,9 +103,7 @@ def choose_voters(
     add_voters(
         MAX_VOTER_COUNT, candidates, lambda item: _rank_witness(plan, situation, chosen, item)
     )
-    node_ids = tuple(voter.node_id for voter in chosen)
-    voter_count = _count_useful_voters([voter.floor for voter in chosen])
-    return Target(node_ids[:member_count], node_ids[member_count:voter_count])
+    return member_count, chosen
 
 
 def exceeds_floor_quota(floors: Iterable[int], floor: int) -> bool:
@@ -132,8 +157,8 @@ class _MemberRanking:
             is_last and hosts == {host},
             is_last and self._needs_spread and not self._is_spread([*chosen, candidate]),
             is_new and not (situation.may_move_members or self._must_spread),
-            is_new and not candidate.is_landed and repair_bytes is None,
             repair_bytes is not None and candidate.missing_bytes > 2 * repair_bytes,
+            is_new and not candidate.is_landed,
             host in hosts,
             shares_floor != (plan.placement == "same_floor"),
             cost,
