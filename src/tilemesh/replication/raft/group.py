@@ -69,7 +69,7 @@ class Group:
         self._voted_s = -math.inf
         self._silent_leader: int | None = None
         self._lost_leader: tuple[int, float] | None = None
-        """The last leader if it stopped answering, and when it was first asked."""
+        """The last leader if it stopped answering while clients waited, and when it was first asked."""
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
@@ -436,7 +436,8 @@ class Group:
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
             self._drop_leader(now, follower.leader)
-            self._lost_leader = follower.leader, follower.asked_s
+            if follower.is_waiting:
+                self._lost_leader = follower.leader, follower.asked_s
             is_heard = now - self._host.mesh.get_last_heard(follower.leader) <= RECENT_CONTACT_S
             self._silent_leader = None if is_heard else follower.leader
         elif now >= self._probe_s and (follower.asked_s < now or follower.needs_probe(now)):
