@@ -61,6 +61,7 @@ _EMPTY_DELAY_S: Final = 10.0
 """One without in-sync members only names voters, and waits this long for the members."""
 _NAMING_DELAY: Final = 5
 """Times the duration of the last change. Distant first witnesses are mostly replaced by then."""
+_MAX_NAMING_S: Final = 20.0
 
 
 class Target(NamedTuple):
@@ -208,7 +209,7 @@ class Reconfigurer:
         if leader.may_commit and _names_only_launch_voters(current, proposal):
             is_complete, is_due = (
                 False,
-                now - self._changed_s > _NAMING_DELAY * self._commit_delay_s,
+                now - self._changed_s > min(_NAMING_DELAY * self._commit_delay_s, _MAX_NAMING_S),
             )
         if leader.may_commit and self._moves_only_live_witnesses(proposal):
             is_due &= now - self._changed_s > _WITNESS_COALESCING_S
@@ -404,7 +405,7 @@ class Reconfigurer:
 
     def _list_spare_indices(self, now: float, in_sync: tuple[int, ...]) -> list[int]:
         """Return the match index of each replica that could become the third member."""
-        candidates = {*self.target.members, *self.target.witnesses} - {*in_sync}
+        candidates = {*self.target.members[1:], *self.target.witnesses} - {*in_sync}
         candidates = set(filter(self.has_room, candidates - {*self._host.plan.tablet_ids}))
         followers = self._leader.followers
         return [followers[r].match_index for r in candidates if not self._is_late(now, r)]

@@ -14,7 +14,7 @@ from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.raft.messages import MEMBER_COUNT
-from tilemesh.replication.raft.reconfiguration import Reconfigurer
+from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, rank_leaders
 from tilemesh.replication.sharding.voter_ranking import (
     Candidate,
@@ -73,14 +73,15 @@ class Placer:
         self._successor: int | None = None
         self._transfer_interval_s = _TRANSFER_INTERVAL_S / 2
         self._failed_s: dict[int, float] = {}
-        self._is_repairing = False
+        self._unrepaired_target: Target | None = None
+        """During a repair, the target from before it."""
         self._overload_s = self._started_s = math.inf
         self._overload_index = 0
 
     def poll(self, now: float) -> None:
         members, witnesses = self._reconfigurer.target
         has_loss = any(self._is_unusable(now, replica) for replica in members[1:] + witnesses)
-        is_urgent = has_loss or self.leader.withheld_at <= now
+        is_urgent = has_loss or self.leader.withheld_at <= now or self._unrepaired_target
         if now - self._planned_s >= (_REPAIR_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S):
             self._planned_s = now
             self._plan_target(now)
@@ -127,10 +128,12 @@ class Placer:
         )
 
     def _plan_target(self, now: float) -> None:
-        context, previous = self._context, self._reconfigurer.target
+        context = self._context
         relays, members = self._list_relays(now), self._log.configuration.members
         candidates = {n: self._describe_replica(now, relay) for n, relay in relays.items()}
         is_repairing = sum(n in candidates and candidates[n].is_usable for n in members) < 2
+        self._track_repair(is_repairing=is_repairing)
+        previous = self._reconfigurer.target
         may_move = now - self._moved_s >= _MOVE_INTERVAL_S
         if may_move or self._successor not in relays:
             self._successor = self._find_nearer_leader(relays, candidates)
@@ -155,9 +158,17 @@ class Placer:
         if list(map(set, target)) != list(map(set, previous)):
             self._moved_s = now
             self._reconfigurer.set_target(target)
-        if is_repairing and not self._is_repairing and len(target.members) == MEMBER_COUNT:
-            context.counters["replacements"] += 1
-        self._is_repairing = is_repairing
+
+    def _track_repair(self, *, is_repairing: bool) -> None:
+        """A member that replies again before it has been replaced stays, which saves a copy."""
+        target, former_target = self._reconfigurer.target, self._unrepaired_target
+        self._unrepaired_target = (former_target or target) if is_repairing else None
+        if former_target is None or is_repairing:
+            return
+        if set(former_target.members) == set(self._log.configuration.members):
+            self._reconfigurer.set_target(former_target)
+        else:
+            self._context.counters["replacements"] += 1
 
     def _awaits_landing(self, now: float, candidates: dict[int, Candidate]) -> bool:
         """The first members fly to the stations around the tiles, and are the best choice there."""
