@@ -110,7 +110,8 @@ class Leader:
     @property
     def has_waiting_clients(self) -> bool:
         has_entries = self._log.last_index > self.max_commit_index
-        return self.has_paused_clients or bool(self._confirmations) or has_entries
+        is_holding = self.has_paused_clients or self.awaits_third_copy
+        return is_holding or bool(self._confirmations) or has_entries
 
     @property
     def is_transferring(self) -> bool:
