@@ -16,6 +16,7 @@ Links, medium access and routes.
 | [shared-air](decisions/shared-air.md) | Run the whole air on one host, which the others reach over TCP |
 | [request-layer](decisions/request-layer.md) | One level of suspicion, and one place for timeouts |
 | [scoped-routes](decisions/scoped-routes.md) | Routes to the nearest relays only |
+| [old-offers](decisions/old-offers.md) | Forward by position to distant and flying relays, since their offers are old |
 | [air-bytes](decisions/air-bytes.md) | Ask for a lost acknowledgement, give scouts one channel, and confirm no periodic report |
 | [tablet-intake](decisions/tablet-intake.md) | Advertise each path's queue delay, and spread the feed by it |
 

@@ -18,11 +18,11 @@ Consensus, placement, storage and recovery.
 | [replica-damage](decisions/replica-damage.md) | Checksum the format version, quarantine unknown files, and shrink the feed's cache under pressure |
 | [write-grants](decisions/write-grants.md) | Admit the writers of a hot tile by advisory grants, on shared bases |
 | [apply-cost](decisions/apply-cost.md) | Store, merge and code only what a delta changes |
-| [first-voters](decisions/first-voters.md) | Why a shard's first witnesses are not near its tiles |
+| [first-voters](decisions/first-voters.md) | Why a shard's first witnesses are not near its tiles, and how one round suffices |
 | [one-recovery-path](decisions/one-recovery-path.md) | One path for the operator's recovery |
 | [redo-log](decisions/redo-log.md) | A redo log beside the database replaces parity and page salvage |
 | [withheld-acknowledgements](decisions/withheld-acknowledgements.md) | Commit at once, and acknowledge only after the spread or a tablet's archive |
-| [failover-rounds](decisions/failover-rounds.md) | Give up a needed member sooner; the quorum rounds still bound a failover |
+| [failover-rounds](decisions/failover-rounds.md) | Commit on two copies during a slow repair, and supersede a pending seal |
 | [two-old-disks](decisions/two-old-disks.md) | A quorum allows for two old disks while a replica is silent |
 
 ## Bugs

@@ -57,10 +57,49 @@ were replaced by 60 s instead of 2 to 6. Members in flight lose their routes to 
 With 200 replicas, 20 losses and four scouts, 199 of 200 shards had committed by 200 s, within 26 s of waking. The other was still dormant: its leader was in flight, and no scout had asked. None had lost its
 quorum. With 10% of losses, about one shard in 200 loses four of its eight first voters. It wakes after the second loss, and needs the operator only if two more follow within its election.
 
+## Committing on two copies
+
+Traces of `field` at its peak showed where a follower's loss spent its time: 4 s for the detection, **8 to 12 s for the copy**, and 2 to 6 s for each round. I had taken the rounds for the larger part.
+
+If clients wait and the best replacement lacks over 4 kB, the other two members now commit at once, and feed the tablet. Acknowledgements are `WITHHELD` until the third copy is in sync, or until the earlier timeouts of 12 and 40 s.
+So an acknowledged delta has as many copies as before. The leader then sends each of those scouts a `Redirect`, which saves their wait for the next query. This state does not call for a tablet's archive, which would
+carry the whole log across the building.
+
+The price is availability after three faults within one copy. A seal let any holder of its entries take over. Now, if both remaining members are destroyed, or one is and the other restarts, the shard needs the operator even
+if the first member returns. That member has every acknowledged delta. Idle shards and short copies still seal.
+
+With commits flowing, the leader no longer saw a waiting client, and so kept the dead member as a voter for 10 s instead of 4. With four replicas, the next loss then left no quorum; `test_repair.py` caught that. Withheld acknowledgements now count as waiting clients.
+
+## Why superseding is safe
+
+Let C be the committed configuration, and P this leader's pending proposal, which allows no commits. The leader may propose Q in its place, with the same previous voters as P: those of C.
+
+1. Only this leader marks P as committed, and it never does. So every election under P needs a quorum of C's voters, as one under C or Q does.
+2. If Q commits, a quorum of C's voters has stored it, and refuses a candidate with P.
+3. If a candidate wins under P, a quorum of C's voters has a later term, so Q never commits. Nothing was committed since P, so P's seal is true.
+
+The proof for [two old disks](two-old-disks.md#proof) needs only that the first later configuration had a majority of voters whose quorum the candidate needs, which is 1. A configuration that the leader has inherited may have been
+marked as committed, so it is never superseded. A pending one that allows commits is not either, since nothing waits for its successor.
+
+## Smaller changes
+
+- A new leader counts the former one's silence from its own first probe, if clients were waiting. It had waited another 8 s for a distant one.
+- A failed member is replaced as a witness in the same change, if the invitation is back in time.
+- A member that replies again before its replacement is in sync stays. At 30% loss end to end, 10 of 24 seeds had replaced a live member within 600 s, and now 1 does. The counter `replacements` counts completed ones now, and no longer chosen ones.
+- [Routes to dead relays](../../network/decisions/old-offers.md) had kept dead members for up to 32 s.
+
+## Results
+
+| `field` | Outages | Median, s | p90 | Worst |
+|---|---|---|---|---|
+| Before, seed 3208 | 24 | 13.6 | 26.3 | 32.3 |
+| New routes and superseding, the same seed | 21 | 14.3 | 22.1 | 26.3 |
+| And two copies, four other seeds: follower lost | 27 | 8.3 | 13.0 | 29.0 |
+| The same: leader lost | 12 | 14.9 | 20.3 | 23.0 |
+
 ## Untried
 
 | Design | Would save | Price |
 |---|---|---|
-| Commit on two copies at once, and withhold acknowledgements until the third | One round and the copy: 7 and 13 s until the next commit | Without the seal, a false alarm and a collapse of the other two members need the operator |
-| Let the first leader skip its election | One crossing | With a launch disk it would lead term 1 twice |
-| Move witnesses less often | `field` proposes 305 configurations, six per shard, each to about ten nodes | Voters stay crowded on two floors for longer |
+| Two members' pre-votes in place of a quorum's | One round of a leader's loss, 1 to 2 s | Two members that are cut off depose the leader on their return |
+| A configuration in the vote request | One round | Unsafe: a loser's configuration would outrank a committed one at the voters that missed that |

@@ -48,3 +48,36 @@ function. All tests of placement, hosts, repair and replacement passed unchanged
 
 At 200 replicas, a leader's scope may not span the five floors that keep any two below half of the voters. It then keeps one or two of
 the low witnesses, whom no quorum needs.
+
+## One crossing instead of three
+
+An upper shard crossed the building three times, at the peak of the load: for its votes, for its first configuration, and for the move of its witnesses, which needs the old voters too. A dead first member
+added a fourth. The argument above requires one.
+
+| Design | Why, or why not |
+|---|---|
+| Commit the first configuration at the entrance, and fly quiescent | It names the three members as in sync. The low witnesses could then elect nobody after the pack's loss, which is the third row above |
+| Let the first leader skip its election | With a launch disk it would lead term 1 twice. A voter that missed the first time would store another configuration of the same version |
+| **Collect the votes after the take-off, and lead only when the shard is needed** | Chosen. It equals an election with slow votes, so no rule changes. The voters stay dormant, and so does the candidate |
+
+The first configuration also names the near witnesses. A replica needs a stored invitation for that, which is a configuration of the leader's term. So the leader proposes the launch configuration again, sends it
+only to the invited replicas, and [supersedes](failover-rounds.md#why-superseding-is-safe) it within 3 s.
+
+`field` seed 3208, one run each; each row includes those above it:
+
+| Code | First request to first commit, s: p90, worst | Configurations | Usable, s | MB |
+|---|---|---|---|---|
+| Before | 24.5, over 43 | 215 by 148 s | 200 | 55.3 |
+| [Forwarding by position](../../network/decisions/old-offers.md), and early votes | 9.6, over 30 | 200 by 140 s | 180 | 46.3 |
+| Invitations, and positions for flying relays | 10.6, 16.6 | 199 by 176 s | 180 | 48.3 |
+
+Wrong guesses and bugs on the way:
+
+- **A vote is no sign of life.** A member that had voted and died was named as in sync. It now needs a reply to this leader.
+- **A new leader polled every witness at once,** and a dismissed first witness asked to be named. Both crossed the building.
+- **An invitation without a configuration** saved a message, but let a disk from before the invitation keep its copy id. `test_recovery.py` caught it.
+- **No pre-vote for a member whose first leader is missing** saves a crossing, but raises the term in a minority. It was taken out again.
+- The holders of the operator's registers started on the five replicas that launch first, which fly to the top. They were never moved, since a change needs all replies within 5 s. Their polls were 5% of all hops.
+  They now start near the entrance.
+
+Witnesses now move only if that spreads the voters further or makes a quorum nearer by a range, at most every 30 s, and only to landed replicas. A member that is still flying to its station is not replaced for 40 s.

@@ -6,13 +6,15 @@ from typing import Any, Final
 
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
+from tilemesh.protocol.stations import estimate_distance, get_station
 from tilemesh.replication.registers.client import RegisterClient
 from tilemesh.replication.registers.membership import Candidate
 from tilemesh.replication.registers.messages import LEASE_S, RegisterRequest
 from tilemesh.replication.registers.writes import Write, Writer, is_operator_state
 
 _FLIGHT_COST: Final = 3.0
-"""In hops. A flying replica will soon be elsewhere."""
+"""In hops. A flying replica will soon be elsewhere, most likely at its station."""
+_COST_PER_RANGE: Final = 2.0
 
 
 class OperatorState:
@@ -83,5 +85,9 @@ class OperatorState:
         plan = self._context.plan
         for relay in self._context.mesh.list_relays():
             if relay.node_id in plan.replica_ids and relay.cost < math.inf:
-                cost = relay.cost + (0 if relay.is_landed else _FLIGHT_COST)
-                yield Candidate(relay.node_id, plan.get_floor(relay.position[2]), cost)
+                position, cost = relay.position, relay.cost
+                if not relay.is_landed:
+                    position = get_station(plan, relay.node_id)
+                    distance = estimate_distance(plan, relay.position, position)
+                    cost += _FLIGHT_COST + _COST_PER_RANGE * distance
+                yield Candidate(relay.node_id, plan.get_floor(position[2]), cost)

@@ -70,8 +70,6 @@ class Group:
         self._silent_leader: int | None = None
         self._lost_leader: tuple[int, float] | None = None
         """The last leader if it stopped answering while clients waited, and when it was first asked."""
-        self._is_first_candidate = False
-        """It has woken as the first member with a route, and so has no leader to disturb."""
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
@@ -136,7 +134,6 @@ class Group:
         """Lead if the early votes suffice. Otherwise stand, after `rank` other voters."""
         self.is_dormant, self._leaderless_s = False, now
         if self._election is None:
-            self._is_first_candidate = rank == 0 and self.is_member
             self._election_s = now + _LAUNCH_STAGGER_S * rank**2 + (rank > 0)
             self._probe_s = self._election_s + _VOTE_TIMEOUT_S
         elif self._election.is_won():
@@ -245,7 +242,9 @@ class Group:
             and election.is_eligible(self.log)
             and not self._awaits_candidate(now)
         ):
-            self._start_election(now, is_pre_vote=not self._is_first_candidate)
+            # The first candidate of a mission has no leader to disturb.
+            is_first = self._has_launch_state and self._get_rank() == 0
+            self._start_election(now, is_pre_vote=not is_first)
 
     def advance(self, now: float) -> float:
         """Update the role and the commit index, and return when to call again at the latest."""
@@ -371,8 +370,7 @@ class Group:
 
     def _clear_role(self, now: float, election_delay_s: float) -> None:
         self.leader = self.reconfigurer = self.follower = self._election = None
-        self.is_dormant = self._is_first_candidate = False
-        self._leaderless_s, self._silent_leader = now, None
+        self.is_dormant, self._leaderless_s, self._silent_leader = False, now, None
         self._election_s = now + election_delay_s + _RESTART_DELAY_S * self.log.has_backlog
         self._probe_s = self._election_s + _MIN_PROBE_INTERVAL_S
 
@@ -389,7 +387,7 @@ class Group:
         if self.leader or (self.follower and self.follower.leader != leader):
             raise DivergedLogError(log.group, f"term {log.term} has two leaders")
         self._election, self._vote, self._probe_s = None, _CLOSED_VOTE, now
-        self._lost_leader, self._is_first_candidate = None, False
+        self._lost_leader = None
         self.follower = self.follower or Follower(self._host, log, now, leader, append.commit_index)
         self.follower.handle_append(now, append)
         for replica in append.silent_ids:
@@ -438,7 +436,7 @@ class Group:
     def _watch_leader(self, now: float, follower: Follower) -> None:
         if follower.has_lost_leader(now):
             self._drop_leader(now, follower.leader)
-            if follower.is_waiting:
+            if follower.has_waiting_client:
                 self._lost_leader = follower.leader, follower.asked_s
             is_heard = now - self._host.mesh.get_last_heard(follower.leader) <= RECENT_CONTACT_S
             self._silent_leader = None if is_heard else follower.leader
