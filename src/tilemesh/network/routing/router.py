@@ -6,7 +6,7 @@
 4. the reverse path of its latest packet.
 
 At a dead end, a relay requests a route. All relays then have the target in their scope for a while.
-The position is then the last resort, as it is while the reverse path is far longer than a straight one.
+A reverse path that is far longer than a straight one shows a dead end, and precedes positions.
 
 A packet carries the cost that its last hop expected of this one. A hop that cannot lower that
 bound makes a detour: it adds itself to a list of nodes to which the packet never returns. The list

@@ -69,7 +69,7 @@ class Group:
         self._voted_s = -math.inf
         self._silent_leader: int | None = None
         self._lost_leader: tuple[int, float] | None = None
-        """The last leader if it stopped answering while clients waited, and when it was first asked."""
+        """The last leader if it fell silent while clients waited, and when it was first asked."""
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
