@@ -1,8 +1,8 @@
 """Joins a tablet's archives with the logs of the present sortie.
 
 For each tile, the tablet asks where the sortie's state came from. If its own archives go further,
-it restores the missing deltas. If they are behind, it copies other tablets' logs and rebuilds the
-state, or else fetches that, so that it can continue the next sortie. It also restores the logs that
+it restores the missing deltas. If they are behind, it fetches the state, or rebuilds it from
+other tablets' logs, so that it can continue the next sortie. It also restores the logs that
 a recovery has superseded. Nothing is stored about the progress: after a restart, it begins again.
 """
 
@@ -139,14 +139,12 @@ class Reconciler:
                 self._queue_missing_deltas(origin := self._built_origins[-1])
                 self._origins[origin.tile] = self._built_origins.pop()
                 self._unknown_tiles.pop(origin.tile, None)
-        is_late = now >= compute_half_time(self._context.plan)
-        if has_spare_air_time or is_late:
+        if has_spare_air_time or now >= compute_half_time(self._context.plan):
             self._copier.poll(now)
+            self._checkpoint.poll(now)  # The next sortie needs it, however many logs come first.
         if not self._copier.is_copying and self._compared_change_count < self._copier.change_count:
             self._compared_change_count = self._copier.change_count
             self._due_tiles = dict.fromkeys(self._origins)
-        if is_late or (has_spare_air_time and not (self._copier.is_copying or self._due_tiles)):
-            self._checkpoint.poll(now)
         with suppress(sqlite3.Error):  # The next call tries again.
             for tile in list(islice(self._due_tiles, _TILES_PER_POLL)):
                 self._compare_tile(self._origins[tile])

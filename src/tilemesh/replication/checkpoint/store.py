@@ -19,7 +19,8 @@ from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest, OriginL
 _WORD: Final = struct.Struct("<I")
 _SLOT: Final = struct.Struct("<II")
 MAX_RECORD_BYTES: Final = 2**17
-_CHUNK_BYTES: Final = 1500
+_CHUNK_BYTES: Final = 4000
+"""One is in flight at a time, so it sets the rate."""
 _DECODER: Final = msgspec.msgpack.Decoder(TileCheckpoint)
 
 
