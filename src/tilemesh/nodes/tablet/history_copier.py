@@ -62,6 +62,8 @@ class HistoryCopier:
         self._peer_id, self._has_seen_radios_end = 0, False
         self.change_count = 0
         """Of the segments and records that have been added."""
+        self.differing_sorties: set[int] = set()
+        """Those of which another tablet may have more."""
 
     @property
     def is_copying(self) -> bool:
@@ -129,15 +131,22 @@ class HistoryCopier:
 
     def _copy_history(self, sortie_count: int) -> _Job:
         reply = yield 0, None
-        for sortie, summary in enumerate(reply.summaries[:sortie_count]):
+        summaries = {
+            sortie: summary
+            for sortie, summary in enumerate(reply.summaries[:sortie_count])
+            if summary.shard_count or summary.checkpoint_tile_count
+            if summary != self._summarize_sortie(sortie)
+            if summary != self._copied_summaries.get((self._peer_id, sortie))
+        }
+        self.differing_sorties |= summaries.keys() - {self._context.plan.sortie.number}
+        for sortie, summary in summaries.items():
             own = self._summarize_sortie(sortie)
-            if summary in (own, self._copied_summaries.get((self._peer_id, sortie))):
-                continue
             if summary.checkpoint_tile_count:
                 yield from self._copy_checkpoint(sortie)
             for shard in range(summary.shard_count * (summary.log_digest != own.log_digest)):
                 yield from self._copy_log(sortie, shard)
             self._copied_summaries[self._peer_id, sortie] = summary
+            self.differing_sorties.discard(sortie)
 
     def _copy_checkpoint(self, sortie: int) -> _Job:
         file, tile_count = self._history.open_checkpoint(sortie), self._context.plan.grid.tile_count

@@ -29,7 +29,7 @@ from tilemesh.nodes.tablet.people import PersonTable
 from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.reconciler import Reconciler
 from tilemesh.nodes.tablet.stalls import StallMonitor
-from tilemesh.nodes.tablet.store import MapLayout, SwarmStatus
+from tilemesh.nodes.tablet.store import ArchiveStatus, MapLayout, SwarmStatus
 from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.nodes.tablet.view_restorer import ViewRestorer
 from tilemesh.nodes.tablet_precedence import find_directing_tablet
@@ -263,9 +263,13 @@ class Tablet(MeshNode):
             "storage_failure": self._store.failure,
             "stored_s": self._store.get_stored_time(),
             "view_bytes": self._view_bytes,
-            "archive": self._archiver.get_status(self._reconciler.count_missing_tiles()),
+            "archive": self._get_archive_status(),
             "is_drained": is_current and self._tick_s - self._view_s > _DRAINED_AFTER_S,
         }
+
+    def _get_archive_status(self) -> ArchiveStatus | None:
+        missing_count = self._reconciler.count_missing_tiles() + len(self._copier.differing_sorties)
+        return self._archiver.get_status(missing_count)
 
     def _exchange_registers(self, now: float) -> None:
         """Back up what only the tablet knows, and take what a lost disk knew."""
@@ -414,7 +418,7 @@ class Tablet(MeshNode):
                 sortie_number=self._layout.sortie_number,
                 flight_order=self._mesh.get_shared_value(),
                 people=list(self._people.candidates),
-                archive=self._archiver.get_status(self._reconciler.count_missing_tiles()),
+                archive=self._get_archive_status(),
             )
         )
         if self._store.status:
