@@ -14,6 +14,7 @@ Drivers, hosts, clocks and commands.
 | [incident](decisions/incident.md) | Tablets hold the site's history, and each sortie has its own range of epochs |
 | [driver-loop](decisions/driver-loop.md) | Four device interfaces and one loop, and one medium access for simulated and plain radios |
 | [adapters](decisions/adapters.md) | UDP, MAVLink and ROS 2 adapters, and MuJoCo as their counterpart |
+| [overlapping-sorties](decisions/overlapping-sorties.md) | A later sortie's scouts join the open logs, and its replicas start the next ones |
 | [thousand-processes](decisions/thousand-processes.md) | `field-1000` as 1,001 processes, on one host and on eight |
 
 ## Bugs
@@ -50,8 +51,10 @@ Drivers, hosts, clocks and commands.
 | [host-died-in-the-last-seconds](bugs/host-died-in-the-last-seconds.md) | `collect` did not name a host that died in the last 5 s |
 | [host-names](bugs/host-names.md) | A host with a new address was never joined, and a vanished name blocked every start |
 | [host-with-other-weights](bugs/host-with-other-weights.md) | A host with other model weights counted as a copy of deltas that it refused |
+| [incidents-lost-acknowledged-deltas](bugs/incidents-lost-acknowledged-deltas.md) | An incident lost acknowledged deltas, or stopped acknowledging |
 | [interrupted-host-ends-page](bugs/interrupted-host-ends-page.md) | After Ctrl-C and a restart, open pages kept an old map as the final one |
 | [killed-node-process](bugs/killed-node-process.md) | A node's killed process stayed down, and no command could start it |
+| [later-sorties-wrote-wrongly-or-nothing](bugs/later-sorties-wrote-wrongly-or-nothing.md) | A later sortie wrote its placement error, or nothing |
 | [marker-copies](bugs/marker-copies.md) | Saved markers were lost with the tablet's disk |
 | [missed-launch](bugs/missed-launch.md) | A newly installed host missed the launch, and said that it had started in time |
 | [odd-readings](bugs/odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |

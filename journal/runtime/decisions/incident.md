@@ -14,7 +14,7 @@ The site outlives every drone, so **tablets hold its history, and drones hold on
 | Archive | Each tablet pulls every shard's log. A leader stops taking deltas that it could not ship in time |
 | Tablets | Each has its own feed, archive and page. None is needed for another's safety. The lowest one in contact directs the swarm |
 | Sorties | Each is a swarm of its own, with new logs, in a range of epochs that no other sortie has. Its logs start from a checkpoint of one tablet's archive |
-| Overlap | A sortie that launches while another's shards are open joins those shards. It begins no log |
+| Overlap | A sortie that launches while another's shards are open [joins those shards](overlapping-sorties.md) with its scouts. Its own logs begin afterwards |
 
 ### Why a tile never has two histories
 
@@ -32,19 +32,11 @@ acknowledged is never dropped by another.
    their holder offers them to the new leader. The new log is the one history, and the shorter start costs time, not data.
 5. **A lost tablet** takes one copy. A leader waits for the two most advanced tablets in contact, so another has every acknowledged delta.
 
-### Overlapping sorties
-
-A second set of shards beside live ones would break rule 3, so the newcomers must join the live ones. The tablet that launches them announces the larger roster
-in its beacons. Scouts can write at once, since a client needs no membership. New replicas start with empty disks as spares, and take over members by the
-ordinary repair, oldest battery first. A shard's closing time then follows its current members' radios, not the plan's. Only ids need care: they are dense
-and per sortie, so the roster must grow while nodes run, and `choose_epoch_term` must not depend on its length. A launch that hears no swarm, while
-the list of launches says that one is still on, waits for that swarm's closing time.
-
 ## The archive: options
 
 | Option | Verdict |
 |---|---|
-| Acknowledge only what is archived | Never loses anything, but puts a second crossing of the building before every acknowledgement, and scouts' memory is already the limit of `field`. So it applies only in the second half of the radio time, when a tablet's outage is most likely to outlast the radios |
+| Acknowledge only what is archived | Never loses anything, but puts a second crossing of the building before every acknowledgement, and scouts' memory is already the limit of `field`. So it first applied only in the second half of the radio time. It [now applies throughout](../bugs/incidents-lost-acknowledged-deltas.md), without the memory |
 | Leaders push, like the feed | Needs a session for each tablet and shard on a 2 MB node, and a shard without a leader ships nothing. Not built |
 | **Tablets pull** | One point sets the load, a replica keeps one integer for each tablet, and a late, wiped or rolled-back tablet is the ordinary case |
 | Answer `WITHHELD` near the end, but keep committing | The tablet would show versions whose entries are then lost, which no audit can verify and no checkpoint can continue. So the shard answers `BUSY` |
@@ -115,8 +107,4 @@ them: the tablet knows which they are, and could. The two runs had a `change_rec
 
 ## What remains
 
-- **Overlapping sorties,** as designed above, and preparing a sortie with `plan` or on the hardware API. `nodes/tablet/sortie_start.py` needs only a disk and a plan.
-- **Tablets do not copy earlier sorties' logs from each other.** One that joins or is wiped in sortie N gets that sortie's checkpoint, and so every delta's effect, but no earlier log.
-  If all older tablets are then lost, the audit counts those deltas as lost. The radio is free between sorties, so tablets in range should sync then; in flight, 35 earlier
-  sorties would not fit into one radio time.
 - A tablet's checkpoints are whole: 1.2 MB for each sortie of `field-demo`, and by arithmetic 33 MB for `field`.
