@@ -176,8 +176,9 @@ class Reconciler:
         self._restorer.add_deltas(deltas or ())
         held = self._views.get_name(tile)
         if held and get_epoch(held.version) < self._context.plan.sortie.first_epoch:
-            is_restored = deltas is not None and self._history.has_view(tile, held)
-            if is_restored or _includes_view(origin, held):
+            if _includes_view(origin, held) or (
+                deltas is not None and self._history.can_restore_state(origin, held.digest)
+            ):
                 self._min_versions.setdefault(tile, 0)
 
     def _queue_superseded_logs(self) -> None:

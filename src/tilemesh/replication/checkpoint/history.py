@@ -14,7 +14,7 @@ from msgspec.structs import replace
 from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.hardware import FileOpener
-from tilemesh.protocol.messages import DeltaId, Restored, Submit, ViewId
+from tilemesh.protocol.messages import DeltaId, Restored, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.messages import LogPosition, Segment
@@ -129,16 +129,16 @@ class SiteHistory:
                     included_ids.add(delta_id)
         return deltas
 
-    def has_view(self, tile: int, view: ViewId) -> bool:
-        """Return whether an earlier sortie's archived log produces the state of `view`."""
+    def can_restore_state(self, origin: Origin, digest: int) -> bool:
+        """Return whether `origin` and the archives together hold all deltas of an earlier state."""
         for sortie in reversed(range(self._plan.sortie.number)):
-            for log in self._get_logs(sortie, tile):
-                if get_epoch(view.version) in log.epochs and (
-                    start := self._read_start(sortie, tile)
-                ):
-                    steps = self._replay_log(log, start)
-                    if view.digest in (start.origin.digest, *(s.state.digest for s in steps)):
-                        return True
+            if (start := self._read_start(sortie, origin.tile)) is None:
+                continue
+            steps = self._replay_logs(self._get_logs(sortie, origin.tile), start)
+            if digest == start.origin.digest or any(step.state.digest == digest for step in steps):
+                if origin.includes(start.origin):
+                    return True
+                digest = start.origin.digest
         return False
 
     def list_log_deltas(self, shard: int, end: LogPosition) -> list[Restored] | None:

@@ -36,6 +36,15 @@ class Origin(msgspec.Struct, frozen=True, array_like=True):
     restored_ids: tuple[DeltaId, ...] = ()
     """The deltas that a sortie has restored from an earlier one."""
 
+    def includes(self, other: "Origin") -> bool:
+        """Return whether this state is known to have every delta of `other`."""
+        counts = {prefix.sortie: prefix.command_count for prefix in self.prefixes or ()}
+        return (
+            other.prefixes is not None
+            and all(item.command_count <= counts.get(item.sortie, 0) for item in other.prefixes)
+            and set(other.restored_ids) <= set(self.restored_ids)
+        )
+
 
 class TileCheckpoint(msgspec.Struct, frozen=True, array_like=True):
     origin: Origin
