@@ -24,3 +24,14 @@
 
 With a blank checkpoint, a tablet restores 1,600 deltas of `field-demo` with their bases, 400 kB, while its radio also takes the feed and the archive of the same deltas.
 With 200 s of radio time, two sorties did not suffice, and the audit named the rest.
+
+| Change | Deltas left after two sorties |
+|---|---|
+| None | 24 |
+| Ask first which deltas the leader lacks; batches of 4 kB, in the archive's class | 11 |
+| No colour while the tablet restores; deferred views are requested every 30 s, not after each tile | 0 |
+
+These are single runs of one seed. The last row also stopped 35 merges of views that the restored deltas covered. A tablet at each entrance avoids all of this:
+without one, the first write came 24 to 63 s after the launch, instead of 5 to 8.
+
+## Errors do not add up

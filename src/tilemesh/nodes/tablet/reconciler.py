@@ -175,11 +175,12 @@ class Reconciler:
         tile, deltas = origin.tile, self._history.list_missing_deltas(origin)
         self._restorer.add_deltas(deltas or ())
         held = self._views.get_name(tile)
-        if held and get_epoch(held.version) < self._context.plan.sortie.first_epoch:
-            if _includes_view(origin, held) or (
-                deltas is not None and self._history.can_restore_state(origin, held.digest)
-            ):
-                self._min_versions.setdefault(tile, 0)
+        if held is None or get_epoch(held.version) >= self._context.plan.sortie.first_epoch:
+            return
+        if _includes_view(origin, held) or (
+            deltas is not None and self._history.can_restore_state(origin, held.digest)
+        ):
+            self._min_versions.setdefault(tile, 0)
 
     def _queue_superseded_logs(self) -> None:
         sortie = self._context.plan.sortie
