@@ -103,7 +103,7 @@ def test_a_run_may_stop_while_replicas_wait_on_the_ground(tmp_path):
 
 def test_real_processes_join_a_swarm_without_a_radio_time(tmp_path):
     swarm = {"navigation": "explore", "drones": 6, "replicas": 5, "hotspot_drones": 0}
-    keys = {"duration_s": 70, "sorties": [{"at_s": 20, "drones": 4}], "swarm": swarm}
+    keys = {"duration_s": 55, "sorties": [{"at_s": 20, "drones": 4}], "swarm": swarm}
     scenario = load_incident("building.width_m=20", "building.depth_m=16", **keys)
     assert run_mission(scenario, tmp_path, mode="run", speed=8).report.violations == ()
     directory = RunDirectory(tmp_path)

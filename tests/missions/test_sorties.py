@@ -4,6 +4,7 @@ import math
 import shutil
 from contextlib import closing
 from operator import attrgetter
+from unittest import mock
 
 import msgspec
 import pytest
@@ -149,6 +150,17 @@ def test_a_wiped_tablet_copies_the_earlier_sorties_and_outlives_the_others(tmp_p
         simulate_incident(tmp_path, *SORTIE_OVERRIDES, **KEYS, faults=faults)
     audit = audit_run(tmp_path)
     assert (audit.violations, audit.acknowledged_lost, audit.archive_count) == ([], 0, 3)
+
+
+def test_replicas_fetch_the_states_if_a_tablet_could_not_restore_all_deltas(tmp_path):
+    """No tablet is at their entrance. Each delta counts as many sorties' worth."""
+    keys = {"duration_s": 7300, "sorties": KEYS["sorties"][:1]}
+    with mock.patch("tilemesh.replication.checkpoint.selection._RESTORED_DELTA_BYTES", 10_000):
+        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    assert audit_run(tmp_path).violations == []
+    rows = [row for row in replay_run(tmp_path).applied if get_epoch(row.version)]
+    assert all(get_epoch(row.base_version) for row in rows)
+    assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
 
 
 def test_uncommitted_entries_are_in_no_checkpoint(directory, tmp_path):

@@ -5,9 +5,11 @@ from collections import defaultdict
 from contextlib import closing
 
 import pytest
+from msgspec.structs import replace
 
-from testbed.replication.fakes import FakeFile
-from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
+from testbed.replication.fakes import FakeFile, create_plan
+from tilemesh.replication.checkpoint.records import Origin, Prefix, TileCheckpoint
+from tilemesh.replication.checkpoint.selection import select_checkpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.storage.store import measure_free_bytes
 from tilemesh.runtime.disk import SqliteDisk
@@ -56,3 +58,14 @@ def test_a_checkpoint_counts_against_the_flash(tmp_path):
             disk.open_file("checkpoint-1").write(400_000, bytes(400_000))
     with closing(SqliteDisk(path, flash_bytes, use_fsync=False)) as disk:
         assert measure_free_bytes(disk.database) < flash_bytes - 400_000
+
+
+@pytest.mark.parametrize(
+    ("delta_count", "state_bytes", "fetches"),
+    [(1000, 10_000, False), (10_000, 10_000, True), (10_000, 3_000_000, False)],
+)
+def test_states_are_fetched_only_if_deltas_are_late_and_larger(delta_count, state_bytes, fetches):
+    plan, local = replace(create_plan(), radio_time_s=600), [TileCheckpoint(Origin(0))]
+    origin = Origin(0, 0, delta_count, 7, (Prefix(0, delta_count, 7),))
+    latest = [TileCheckpoint(origin, bytes(state_bytes))]
+    assert select_checkpoint(plan, local, latest) is (latest if fetches else local)

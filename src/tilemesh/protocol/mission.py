@@ -4,7 +4,6 @@ A node's role comes from the roster: `tablet_ids`, `replica_ids` and `scout_ids`
 """
 
 import bisect
-import functools
 import hashlib
 import math
 from collections.abc import Container, Iterable, Sequence
@@ -247,7 +246,9 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def possible_scout_ids(self) -> Container[int]:
         """They include the scouts that join after the node has got its plan."""
-        return _create_id_set(range(self.replica_count + 1, self.id_limit), (*self.tablet_ids,))
+        ids = range(self.replica_count + 1, self.id_limit)
+        further_tablet_ids = range(self.own_drone_ids.stop, self._first_joined_id)
+        return _RangeWithGap(ids, further_tablet_ids) if further_tablet_ids else ids
 
     def locate_node(self, node_id: int) -> tuple[JoinedSortie | None, int]:
         """Return the joined sortie that a node is of, if any, and its id in its own sortie."""
@@ -359,7 +360,9 @@ def _create_joined_sortie(host: MissionPlan, plan: MissionPlan) -> JoinedSortie:
     return JoinedSortie(sortie, plan.entrance, plan.replica_count, plan.drone_count)
 
 
-@functools.lru_cache(maxsize=4)
-def _create_id_set(ids: range, excluded_ids: tuple[int, ...]) -> Container[int]:
-    """Every frame consults it, so it is a built-in type."""
-    return frozenset(ids).difference(excluded_ids) if set(ids) & set(excluded_ids) else ids
+class _RangeWithGap(Container[int]):
+    def __init__(self, ids: range, gap: range) -> None:
+        self._ids, self._gap = ids, gap
+
+    def __contains__(self, node_id: object) -> bool:
+        return node_id in self._ids and node_id not in self._gap

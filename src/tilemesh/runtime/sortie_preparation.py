@@ -20,6 +20,7 @@ from tilemesh.replication.checkpoint.records import (
     TileCheckpoint,
     compute_checkpoint_digest,
 )
+from tilemesh.replication.checkpoint.selection import select_checkpoint, select_most_advanced
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.disk import SqliteDisk, open_node_file
@@ -59,11 +60,13 @@ def prepare_sortie(
             f"{mission.directory.path} has no map. Prepare the sortie on a tablet that has one, or "
             "pass --no-map if none has"
         )
-    candidates = [[tile.checkpoint for tile in rebuilt[node_id]] for node_id in source_ids]
+    candidates = {n: [tile.checkpoint for tile in tiles] for n, tiles in rebuilt.items()}
     blank = [TileCheckpoint(Origin(tile)) for tile in range(plan.grid.tile_count)]
-    checkpoint = max(candidates, key=lambda c: sum(t.origin.version for t in c), default=blank)
+    local = select_most_advanced((candidates[node_id] for node_id in source_ids), blank)
+    checkpoint = select_checkpoint(plan, local, select_most_advanced(candidates.values(), blank))
+    loaded = [tile for tile, own in zip(checkpoint, local, strict=True) if tile == own]
     digest = compute_checkpoint_digest(tile.origin for tile in checkpoint)
-    model, states = SceneModel(plan.merge_rule), map(TileCheckpoint.load_state, checkpoint)
+    model, states = SceneModel(plan.merge_rule), map(TileCheckpoint.load_state, local)
     views = {n: model.build_view(s, Quality.GEOMETRY) for n, s in enumerate(states) if s}
     positions = (*list_match_positions(plan, views), plan.tablet_positions[0]) * has_map
     sortie = replace(
@@ -79,7 +82,7 @@ def prepare_sortie(
     load_bytes = _LOAD_BYTES_PER_S * load_s / plan.replica_count
     max_bytes = min(load_bytes, _MAX_FLASH_FRACTION * plan.flash_bytes)
     for node_id in plan.replica_ids:
-        _load_replica(mission.get_database_path(node_id), plan, node_id, checkpoint, max_bytes)
+        _load_replica(mission.get_database_path(node_id), plan, node_id, loaded, max_bytes)
 
 
 def _load_replica(
@@ -94,7 +97,7 @@ def _load_replica(
         )
     ]
     open_file = partial(open_node_file, path)
-    file = CheckpointFile(open_file, plan.mission_id, plan.sortie.number, len(tiles))
+    file = CheckpointFile(open_file, plan.mission_id, plan.sortie.number, plan.grid.tile_count)
     for tile in sorted(
         tiles, key=lambda t: (bool(t.snapshot), ranks[placement.tile_shards[t.origin.tile]])
     ):
