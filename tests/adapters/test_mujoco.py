@@ -9,6 +9,8 @@ import pytest
 
 pytest.importorskip("mujoco")
 
+import mujoco
+
 from testbed.cli.commands import TINY_SCENARIO, run_command, start_command
 from testbed.runtime.fakes import wait_until
 from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
@@ -56,6 +58,17 @@ def test_drone_tilts_to_accelerate_and_stops_at_a_ceiling(building):
     run_airframes(airframes, 4)
     assert 2.5 < airframes.positions[0, 2] < 3
     assert 0 in airframes.list_touching_drones()
+
+
+def test_step_equals_mujocos_own(building):
+    x, y, z = building.entrance
+    airframes, reference = (Airframes(building, (x, y, z), np.zeros(1)) for _ in range(2))
+    airframes.velocities[0] = reference.velocities[0] = 0.3, 1.5, 0.5  # Off the pad, to the floor.
+    for _ in range(300):
+        airframes.advance()
+        mujoco.mj_step(reference._model, reference._data)
+    assert -0.1 < airframes.positions[0, 2] < 0.3
+    assert airframes.positions == pytest.approx(reference.positions, abs=1e-9)
 
 
 def test_depth_agrees_with_the_simulators_own_camera(building, tiny_path):

@@ -1,6 +1,7 @@
 """Which launch a node on the hardware API is in, and which time it keeps, whatever its clock."""
 
 import math
+import os
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -223,6 +224,17 @@ def test_clock_counts_only_the_intervals_of_a_running_driver(readings_s):
     for _ in readings_s[1:]:
         clock.update_time()
     assert clock.elapsed_s == pytest.approx(2, abs=0.4)
+
+
+def test_plan_is_read_while_another_node_sets_its_directory_aside(bench, monkeypatch):
+    def move_then_scan(path, scan=os.scandir):
+        if Path(path).name == SCOUT and Path(path).exists():
+            Path(path).rename(bench.directory.path.with_name("moved"))
+        return scan(path)
+
+    monkeypatch.setattr(os, "scandir", move_then_scan)
+    assert bench.directory.read_plan() == bench.plan
+    assert bench.directory.path.with_name("moved").exists()
 
 
 def test_landed_drone_awaits_the_launch(flying_bench):

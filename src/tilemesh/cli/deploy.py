@@ -170,13 +170,22 @@ def _run_on_devices(
     if page_address and node.tablet_number is not None:
         endpoint = create_endpoint(*page_address, node.directory.path, node.tablet_number)
         typer.echo(f"{node.name.capitalize()}: {endpoint.url}")
-    for signal_number in (signal.SIGTERM, signal.SIGHUP):  # The drone then lands.
-        if signal.getsignal(signal_number) is signal.SIG_DFL:
-            signal.signal(signal_number, signal.default_int_handler)
+    received_signals: list[int] = []
+
+    def interrupt_node(signal_number: int, frame: object) -> None:
+        """The drone then lands."""
+        received_signals.append(signal_number)
+        raise KeyboardInterrupt
+
+    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
+        if signal.getsignal(signal_number) is not signal.SIG_IGN:
+            signal.signal(signal_number, interrupt_node)
     try:
         with report_compilation():
             failure = node.run(endpoint, None if launch is None else launch.value, typer.echo)
-    except KeyboardInterrupt:
+    except (KeyboardInterrupt, SystemError):  # Numba turns the one into the other.
+        if not received_signals:
+            raise
         raise typer.Exit(INTERRUPTED_EXIT_CODE) from None
     except LaunchError as error:
         raise ScenarioError(re.sub(r'launch="(\w+)"', r"--launch \1", str(error))) from error

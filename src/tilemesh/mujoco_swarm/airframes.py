@@ -30,6 +30,19 @@ _POSITION_GAIN, _VELOCITY_GAIN, _MAX_ACCELERATION_M_S2 = 9.0, 5.0, 6.0
 _ATTITUDE_GAINS: Final = np.array([350.0, 350.0, 100.0])
 _RATE_GAINS: Final = np.array([28.0, 28.0, 14.0])
 _MAX_YAW_ERROR_RAD: Final = 0.5
+_POSITION_STAGES: Final = (
+    mujoco.mj_kinematics,
+    mujoco.mj_comPos,
+    mujoco.mj_makeM,
+    mujoco.mj_factorM,
+    mujoco.mj_collision,
+    mujoco.mj_makeConstraint,
+    mujoco.mj_island,
+    mujoco.mj_projectConstraint,
+    mujoco.mj_transmission,
+)
+"""Those of `mj_step` but `mj_flex`, which would rebuild the building's bounding boxes each time."""
+_MEMORY_BYTES_PER_FACE: Final = 200
 _STATIC: Final = {"contype": 1, "conaffinity": 0}
 
 
@@ -50,6 +63,7 @@ class Airframes:
         spec, count = mujoco.MjSpec(), len(yaws_rad)
         spec.option.timestep, spec.option.density = STEP_S, 1.2
         spec.option.integrator = mujoco.mjtIntegrator.mjINT_IMPLICITFAST
+        spec.memory = (32 << 20) + _MEMORY_BYTES_PER_FACE * len(building.faces)
         _add_building(spec, building, pad)
         for index, yaw_rad in enumerate(yaws_rad):
             _add_drone(spec, index, np.add(pad, (0, 0, HALF_HEIGHT_M)), yaw_rad)
@@ -81,7 +95,10 @@ class Airframes:
             self._data.ctrl[:] = thrusts_n.ravel()
         else:
             self._data.ctrl[:] = 0
-        mujoco.mj_step(self._model, self._data)
+        for run_stage in _POSITION_STAGES:
+            run_stage(self._model, self._data)
+        mujoco.mj_forwardSkip(self._model, self._data, mujoco.mjtStage.mjSTAGE_POS, True)
+        mujoco.mj_implicit(self._model, self._data)
         self.target_positions += STEP_S * self.target_velocities
 
     def _compute_thrusts(self) -> NDArray[np.float64]:

@@ -65,12 +65,15 @@ class _NodeProcess:
                 else:
                     report(f"{self.name}: {line.rstrip()}")
 
-    def stop(self) -> None:
-        self.process.terminate()
+
+def _stop_nodes(nodes: Sequence[_NodeProcess]) -> None:
+    for node in nodes:
+        node.process.terminate()
+    for node in nodes:
         with suppress(subprocess.TimeoutExpired):
-            self.process.wait(_STOP_TIMEOUT_S)
-        self.process.kill()
-        self.process.wait()
+            node.process.wait(_STOP_TIMEOUT_S)
+        node.process.kill()
+        node.process.wait()
 
 
 def fly_swarm(
@@ -86,21 +89,19 @@ def fly_swarm(
     plan_deployment(world, [host] * node_count, output_directory, 0)
     plan = directory.read_plan()
     with ExitStack() as stack:
-
-        def start_node(name: str, config: DevicesConfig, options: Sequence[str]) -> _NodeProcess:
-            node = _NodeProcess(directory, name, config, options, report)
-            stack.callback(node.stop)
-            return node
-
         swarm = MujocoSwarm(scenario, world.building, plan.entrance, plan.drone_count, stack)
         names = plan.list_names(plan.drone_ids)
-        nodes = [start_node(*item, ()) for item in zip(names, swarm.configs, strict=True)]
+        nodes: list[_NodeProcess] = []
+        stack.callback(_stop_nodes, nodes)
+        for name, config in zip(names, swarm.configs, strict=True):
+            nodes.append(_NodeProcess(directory, name, config, (), report))
         while not all(node.is_ready for node in nodes):
             swarm.run_tick()
             if failed := next((node for node in nodes if node.process.poll() is not None), None):
                 raise ScenarioError(f"{failed.name} ended before the launch")
         for name in reversed(plan.list_names(plan.tablet_ids)):
-            nodes.insert(0, start_node(name, DevicesConfig(RADIO_CONFIG), tablet_options))
+            config = DevicesConfig(RADIO_CONFIG)
+            nodes.insert(0, _NodeProcess(directory, name, config, tablet_options, report))
         first_stall_s, start_s = swarm.stall_s, swarm.time_s
         _run_physics(swarm, nodes, report)
         stall_share = measure_stall_share(swarm.stall_s - first_stall_s, swarm.time_s - start_s)

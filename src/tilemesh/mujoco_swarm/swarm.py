@@ -39,6 +39,8 @@ _TICK_STEP_COUNT: Final = 5
 _TICK_S: Final = _TICK_STEP_COUNT * STEP_S
 _MAX_LAG_S: Final = 0.25
 """Beyond this, the physics skips time, and counts a stall."""
+_MAX_CAMERA_DELAY_S: Final = 0.1
+"""The physics waits for a slower image, so that a slow host does not change the camera."""
 _TIMEOUT_S: Final = 10.0
 """For all devices. They share a computer with all nodes, and stand still when it stalls."""
 _STARTUP_TIMEOUT_S: Final = 120.0
@@ -104,6 +106,7 @@ class _Drone:
         )
         self.frame_at = self.random.uniform(0, 1 / scenario.sensor.rate_hz)
         self.rendering: Future[None] | None = None
+        self.exposed_at = 0.0
         self.last_view: (
             tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.uint8]] | None
         ) = None
@@ -149,6 +152,10 @@ class MujocoSwarm:
 
     def run_tick(self) -> None:
         """Wait until the next tick is due, and run it. Exposures fall between the poses."""
+        for drone in self._drones:
+            if drone.rendering and self.time_s > drone.exposed_at + _MAX_CAMERA_DELAY_S:
+                drone.rendering.result()
+                drone.rendering = None
         lag_s = time.monotonic() - self._start_at - self.stall_s - self.time_s
         self.stall_s += max(0.0, lag_s - _MAX_LAG_S)
         time.sleep(max(0.0, -lag_s))
@@ -192,7 +199,7 @@ class MujocoSwarm:
         drone.frame_at += 1 / self._section.rate_hz
         if drone.rendering is None or (drone.rendering.done() and not drone.rendering.result()):
             pose = np.vstack([self._airframes.rotations[index], self._airframes.positions[index]])
-            random = drone.random.spawn(1)[0]
+            drone.exposed_at, random = self.time_s, drone.random.spawn(1)[0]
             drone.rendering = self._executor.submit(
                 self._render_frame, drone, self.time_s, pose, random
             )

@@ -4,6 +4,7 @@ A directory that holds a run is never overwritten. Readers of the line files ign
 incomplete last line, so they are safe during a run and after a crash.
 """
 
+import glob
 import sqlite3
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
@@ -171,7 +172,9 @@ class RunDirectory:
     def _find_foreign_files(self, plan: MissionPlan) -> Iterator[Path]:
         own_stamp = f"{MISSION_STAMP_PREFIX}{plan.site_id}"
         for pattern in ("history", "telemetry", "flights", "results", "nodes/*"):
-            stamps = self.path.glob(f"{pattern}/{MISSION_STAMP_PREFIX}*")
+            # Unlike `Path.glob`, this skips a directory that another node is setting aside.
+            names = glob.iglob(f"{pattern}/{MISSION_STAMP_PREFIX}*", root_dir=self.path)  # noqa: PTH207
+            stamps = (self.path / name for name in names)
             yield from (stamp for stamp in stamps if not stamp.name.startswith(own_stamp))
         # Only an earlier release leaves telemetry without a stamp in any directory.
         if self.has_stamped_plan(plan) and not any(self.path.glob(f"*/{own_stamp}")):
