@@ -87,6 +87,42 @@ A ratio of 1 suffices there because the sweeps of free space bring enough rays b
 `field-demo`, seeds 11, 12 and 13: usable at 50, 80 and 65 s; 54, 60 (after 50 s) and 59% verified 60 s later, against 63, 64 and 61% before; 5.4 to 5.8 MB in 130 s, against 5.8 to 6.0.
 Of four taps on seeds 11 and 13, one route was verified already, one after 40 s, and two kept 10 and 14 m, in one case half of it in a passage of under 1 m.
 
+## Gratings, ledges and the side of a hole
+
+The results above left three wrong answers. Each was traced in pictures of 48 buildings, and then in replays of their frames.
+
+| Symptom | Cause | Rule |
+|---|---|---|
+| Unverified stretches over a drop | The mapped surface closes a grating. Scouts had its pits, which only withheld verification, and `DROP` needed rays under the floor beyond | Three adjacent pixels with a `gap_score` over 100, with level floor on two opposite sides, are a `DROP` |
+| A verified pixel over a slit | The corner of a hole showed at the foot of a slab, between rays | A single step of 0.1 m is never verified. On a line of five pixels, the inner rise less the outer one is the step's height, and 0 on stairs and at the foot of a ramp |
+| A verified pixel beside a hole, new on this code | A stray return started a column 0.4 m down the hole's side. The rim above it then counted as a wall, which needs no support | A wall must rise above the floor beside it |
+
+- **Wrong guess:** that excluding slits costs every staircase. It costs kerbs and slabs' edges. With the gratings' rule, replays of `field-demo` lost 1 to 2 points of verified floor.
+- **Failed: pits alone.** In two runs of `field-demo`, 780 pixels with a high score and a like neighbour had no drop nearby, on stairs and rubble. With level surroundings it was 65.
+- **Failed: pits at a wall.** On a sloping deck with a low camera, the wall's foot made 69 false drops, and 5% of the floor red. Beside a wall, rays must now sink too, which left 8.
+
+| At the end of the flight | Seeds 5000 to 5047, before | After, without the rule for walls' feet | **100 new buildings,** from seed 6000 | Those at 70 s |
+|---|---|---|---|---|
+| Verified pixels | 132,123 | 135,239 | 278,738 | 91,099 |
+| Unsafe in any way | 2, and 4 at 70 s | 0 | **0** | **0** |
+| Routes; wholly verified | 1,396; 151 | 1,393; 160 | 2,848; 257 | 2,675; 40 |
+| With an unsafe verified stretch | 0 | 0 | **0** | **0** |
+| An unverified stretch is over a drop; through a surface | 8; 0 | 0; 1 | 3; 1 | 4; 6 |
+| It is beside a drop without a warning | 45 | 30 | 47 | 63 |
+| Pixels that are only mapped, over a drop | 496 | 226 | 460 | 573 |
+| True floor that is verified | 45% | 45% | 43% | 16% |
+| False alarms: true floor that is red; black | 0.8%; 0.5% | 1.1%; 0.5% | 0.8%; 0.5% | 1.3%; 0.6% |
+| False alarms: warnings with no drop within 1 m; targets without a route | 124; 44 | 221; 47 | 362; 152 | 418; 325 |
+
+The seven routes over a drop were in two buildings, and none had verified floor within 2 m of that point. The share of 45% before these rules is below the earlier 51%; the flights had changed meanwhile.
+
+**Why 80% of `field-demo` is out of reach.** At 100 s of seed 11, the scouts' own columns verify 63% of the floor. Another 16% has its sweeps and fails the margin, on rubble, at rims and along walls, and 19% lacks sweeps.
+Summing across scouts would complete half of those, so 73% is the bound without any delay. The tablet gains 0.8 points a second, and had 48%. Once a small site's map has stopped growing, scouts now check a tile every 4 s
+instead of 9, and write 5 pixels instead of 10. On that seed, the tablet's lag at 105 s fell from about 12 points to 8, for a fifth more deltas. Three points never arrive, probably from pages that are closed early.
+
+On later code, new seeds gave 48, 46 and 41% a minute after usable, which was at 55, 45 and 45 s, and one of three taps had a verified route. The code before these rules gave 50% (after 55 s) and 47% on the last two,
+with usable at 60 and 50 s. So part of the fall is an earlier clock. But seed 11 had 48% at 110 s, against 55 to 57% before, and that was not traced.
+
 ## Speed: the goals are missed
 
 The roofline: a frame gives about 33 pixels their 1.5 expected hits, so 17 scouts could verify `field-demo` in 15 s of frames. Half of each frame lies outside the scout's area, and
