@@ -181,6 +181,18 @@ def test_two_members_commit_during_a_slow_copy_and_acknowledge_only_after_it(rol
     assert min(map(len, holders)) >= 3
 
 
+def test_distant_member_joins_under_continuous_writes_while_acknowledgements_wait_for_it():
+    cluster = start_pack(9)
+    writers = [Writer(cluster, think_s=0.05) for _ in range(6)]
+    cluster.run_until(lambda: any(writer.counts[Status.WITHHELD] for writer in writers), 20)
+    transmit = cluster.transmit
+    cluster.transmit = lambda source, to, payload: cluster.schedule(
+        1.0 * (9 in (source, to)), transmit, source, to, payload
+    )
+    cluster.replicas[9].position, cluster.replicas[9].is_landed = (30.0, 2.0, 21.0), True
+    cluster.run_until(lambda: any(writer.acknowledged_s for writer in writers), 25)
+
+
 def test_seal_that_lacks_its_quorum_does_not_delay_the_repair():
     cluster = start_cluster(replica_count=9)
     writer = Writer(cluster)

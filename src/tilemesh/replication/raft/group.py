@@ -52,6 +52,7 @@ _MIN_PROBE_INTERVAL_S: Final = 1.0
 _WAITING_PROBE_INTERVAL_S: Final = 3.0
 _MAX_PROBE_INTERVAL_S: Final = 8.0
 _ANNOUNCEMENT_INTERVAL_S: Final = 3.0
+_RECENT_USE_S: Final = 20.0
 _LATER_EPOCH_TIMEOUT_S: Final = 30.0
 """A leader waits this long to be deposed by a later epoch that a client has named."""
 
@@ -70,6 +71,8 @@ class Group:
         self._silent_leader: int | None = None
         self._lost_leader: tuple[int, float] | None = None
         """The last leader if it fell silent while clients waited, and when it was first asked."""
+        self._used_s = -math.inf
+        """When a client last asked this replica, or an entry arrived."""
         self._was_in_sync = False
         self._leaderless_s = math.inf
         self._probe_count = 0
@@ -137,7 +140,7 @@ class Group:
             self._election_s = now + _LAUNCH_STAGGER_S * rank**2 + (rank > 0)
             self._probe_s = self._election_s + _VOTE_TIMEOUT_S
         elif self._election.is_won():
-            self._become_leader(*self._election.votes.values())
+            self._become_leader(now, *self._election.votes.values())
         else:
             self._election.end_early_phase(now)
             self._election_s = now + self._draw_election_timeout_s(now)
@@ -171,6 +174,7 @@ class Group:
 
     def record_waiting_client(self, now: float) -> None:
         """A client that turns to a follower may have timed out at the leader."""
+        self._used_s = now
         if self.follower and self.is_member:
             self.follower.has_waiting_client = True
             self._watch_leader(now, self.follower)
@@ -255,7 +259,7 @@ class Group:
             if self._election.request.is_pre_vote:
                 self._start_election(now, is_pre_vote=False)
             else:
-                self._become_leader(*self._election.votes.values())
+                self._become_leader(now, *self._election.votes.values())
         if self._election:
             self._election.send_requests(now)
         elif self.leader and self.reconfigurer:
@@ -387,7 +391,7 @@ class Group:
         if self.leader or (self.follower and self.follower.leader != leader):
             raise DivergedLogError(log.group, f"term {log.term} has two leaders")
         self._election, self._vote, self._probe_s = None, _CLOSED_VOTE, now
-        self._lost_leader = None
+        self._lost_leader, self._used_s = None, now if append.entries else self._used_s
         self.follower = self.follower or Follower(self._host, log, now, leader, append.commit_index)
         self.follower.handle_append(now, append)
         for replica in append.silent_ids:
@@ -539,8 +543,9 @@ class Group:
             and now - self._leaderless_s < _SLOW_VOTE_TIMEOUT_S
         )
 
-    def _become_leader(self, *votes: Vote) -> None:
+    def _become_leader(self, now: float, *votes: Vote) -> None:
         self._election, self.leader = None, Leader(self._host, self.log)
+        self.leader.expects_clients = now - self._used_s < _RECENT_USE_S
         self.reconfigurer = Reconfigurer(self._host, self.log, self.leader)
         self._host.counters["elections"] += 1
         for vote in votes:

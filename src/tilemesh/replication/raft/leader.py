@@ -39,6 +39,8 @@ _BATCH_INTERVAL_S: Final = 0.5
 _BUSY_BATCH_INTERVAL_S: Final = 1.0
 _MIN_COMMIT_NOTICE_DELAY_S: Final = 1.2
 _MAX_JOIN_DELAY_S: Final = 1.5
+_MAX_NEEDED_JOIN_DELAY_S: Final = 4.0
+"""Replaces that while acknowledgements wait for the member, which may be several hops away."""
 _RECENT_FRAME_S: Final = 4.0
 _SUSPECT_RETRY_S: Final = 0.4
 """Many attempts tell loss from death."""
@@ -76,6 +78,8 @@ class Leader:
         self.may_commit = False
         """This leader has committed a configuration that allows commits, and has sealed none."""
         self.has_paused_clients = self.is_inviting = False
+        self.expects_clients = False
+        """The group was in use just before this term, and its clients have yet to find it."""
         self.awaits_third_copy = False
         """Two members commit, but no delta is acknowledged while another is catching up."""
         self.withheld_at = math.inf
@@ -406,12 +410,14 @@ class Leader:
     def _is_joining(self, now: float, replica: int) -> bool:
         """Commits wait for a nearly current member, or a slower one would never reach them."""
         progress = self.followers[replica]
+        is_withholding = self.awaits_third_copy or self.withheld_at < math.inf
+        max_delay_s = _MAX_NEEDED_JOIN_DELAY_S if is_withholding else _MAX_JOIN_DELAY_S
         return (
             progress.role is Role.MEMBER
             and progress.probe_round is None
             and progress.sequence == self._log.configuration.sequence
             and progress.next_index > self._log.commit_index
-            and now - progress.waiting_s < _MAX_JOIN_DELAY_S
+            and now - progress.waiting_s < max_delay_s
         )
 
     def _request_transfer(self, now: float) -> None:
@@ -454,9 +460,10 @@ class Leader:
         return batches
 
     def _choose_class(self, follower: int) -> TrafficClass:
-        """A copy is paced, unless the group lacks a member."""
+        """A copy is paced, unless the group lacks a member or acknowledgements wait for it."""
         in_sync = self._log.configuration.in_sync
         is_optional = follower not in in_sync and len(in_sync) == MEMBER_COUNT and self.is_stored(0)
+        is_optional &= self.withheld_at == math.inf or self.followers[follower].role is Role.STANDBY
         return TrafficClass.CATCH_UP if is_optional else TrafficClass.REPLICATION
 
     def _awaits_configuration(self, follower: int) -> bool:

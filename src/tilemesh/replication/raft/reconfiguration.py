@@ -392,7 +392,9 @@ class Reconfigurer:
         if self._is_unchanged(in_sync) or not self._awaits_third_copy(now, in_sync):
             return True
         missing_bytes = self._log.estimate_bytes_after(max(self._list_spare_indices(now, in_sync)))
-        return self._leader.has_waiting_clients and missing_bytes > _SHORT_COPY_BYTES
+        leader = self._leader
+        is_expected = leader.expects_clients and not leader.committed_sequence
+        return (leader.has_waiting_clients or is_expected) and missing_bytes > _SHORT_COPY_BYTES
 
     def _awaits_third_copy(self, now: float, in_sync: tuple[int, ...]) -> bool:
         """A late member may hold the log, so the next two losses would cost only new entries."""

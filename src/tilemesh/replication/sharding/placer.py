@@ -32,6 +32,7 @@ _LANDING_TIMEOUT_S: Final = 40.0
 _HOLD_DOWN_S: Final = 20.0
 _WITNESS_MOVE_DISTANCE: Final = 1.5
 """This near to the tiles, also a leader that is not yet placed takes the witnesses around it."""
+_ARRIVAL_DISTANCE: Final = 2.0
 _OPERATIONS_PER_RELAY: Final = 400
 
 _FLYING_COST: Final = 1.5
@@ -79,6 +80,7 @@ class Placer:
         self._overload_index = 0
 
     def poll(self, now: float) -> None:
+        self._started_s = min(self._started_s, now)
         members, witnesses = self._reconfigurer.target
         has_loss = any(self._is_unusable(now, replica) for replica in members[1:] + witnesses)
         is_urgent = has_loss or self.leader.withheld_at <= now or self._unrepaired_target
@@ -136,7 +138,8 @@ class Placer:
         previous = self._reconfigurer.target
         may_move = now - self._moved_s >= _MOVE_INTERVAL_S
         if may_move or self._successor not in relays:
-            self._successor = self._find_nearer_leader(relays, candidates)
+            is_arriving = self._is_arriving(now)
+            self._successor = None if is_arriving else self._find_nearer_leader(relays, candidates)
         may_move &= not is_repairing
         is_placed = self._is_placed()
         may_move_witnesses = now - self._moved_s >= _WITNESS_MOVE_INTERVAL_S and (
@@ -172,10 +175,19 @@ class Placer:
 
     def _awaits_landing(self, now: float, candidates: dict[int, Candidate]) -> bool:
         """The first members fly to the stations around the tiles, and are the best choice there."""
-        self._started_s = min(self._started_s, now)
         members = (candidates.get(member) for member in self._log.configuration.members)
         is_flying = any(member and not member.is_landed for member in members)
         return is_flying and now - self._started_s < _LANDING_TIMEOUT_S
+
+    def _is_arriving(self, now: float) -> bool:
+        """A first leader that is about to land at its tiles would get the leadership back."""
+        context = self._context
+        return (
+            context.placement.members[self._log.group][0] == context.node_id
+            and not context.mesh.is_landed()
+            and self._measure_own_distance() < _ARRIVAL_DISTANCE
+            and now - self._started_s < _LANDING_TIMEOUT_S
+        )
 
     def _list_tablets(self, now: float) -> list[Candidate]:
         plan, mesh = self._context.plan, self._context.mesh
