@@ -55,6 +55,7 @@ class Node:
             SimpleNamespace(
                 node_id=self.node_id,
                 plan=self.swarm.plan,
+                team_plan=self.swarm.plan,
                 platform=self,
                 mesh=self,
                 reporter=self,
@@ -142,8 +143,8 @@ class Node:
 class Swarm:
     """Deleting an entry of `nodes` destroys that drone, or turns the tablet off."""
 
-    def __init__(self, world, seed=0):
-        self.world, self.plan, self.t = world, world.create_mission_plan(b""), 0.0
+    def __init__(self, world, seed=0, plan=None):
+        self.world, self.plan, self.t = world, plan or world.create_mission_plan(b""), 0.0
         self.random = random.Random(f"{world.scenario.seed}/{seed}")
         self.has_permit = False
         self.operation_count, self.messages, self.message_sizes = 0, [], []

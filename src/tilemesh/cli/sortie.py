@@ -25,6 +25,10 @@ def add_sortie(
         int | None, typer.Option("--replicas", min=0, help="Default: a fifth of the drones.")
     ] = None,
     entrance: Annotated[int, typer.Option(min=0, help="Where the drones launch.")] = 0,
+    region: Annotated[
+        tuple[float, float, float, float, float, float] | None,
+        typer.Option(metavar="X Y Z X Y Z", help="Survey only the box between these corners."),
+    ] = None,
     start_in_s: Annotated[
         int, typer.Option("--start-in", min=0, help="Seconds until launch, to copy and start in.")
     ] = 120,
@@ -63,7 +67,9 @@ def add_sortie(
     drone_count = drone_count or site.directory.read_scenario().swarm.drones
     node_count = drone_count + len(site.plan.tablet_ids)
     hosts = read_hosts(hosts_path, node_count) if hosts_path else None
-    section = SortieSection(0, drone_count, entrance, replica_count)
+    section = SortieSection(
+        0, drone_count, entrance, replica_count, region=region and (region[:3], region[3:])
+    )
     scenario = site.extend_scenario(section, start_in_s)
     world = build_stored_world(scenario, site.directory.read_plan(), True)
     sortie = site.prepare_sortie(world, hosts, RunDirectory(output_path), allows_blank)

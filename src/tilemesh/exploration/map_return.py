@@ -13,6 +13,8 @@ from tilemesh.protocol.stations import estimate_flight_s
 
 _DELAY_S: Final = 8.0
 """A scout in mapped space finds its match sooner."""
+_TOUR_DELAY_S: Final = 20.0
+"""A tour begins in mapped space, and a flight back costs all of it."""
 _RETRY_DELAY_S: Final = 30.0
 """Without a match at the last goal, the scout explores for this long, to see other surface. That
 doubles each time."""
@@ -44,7 +46,8 @@ class MapReturn:
             self._start_s, self._retry_delay_s, self.has_failed = math.inf, _RETRY_DELAY_S, False
             self._positions = ()
         elif not self.is_unverified:
-            self._start_s = now + _DELAY_S
+            is_on_tour = bool(self._positions and self._plan.sortie.briefing.tours)
+            self._start_s = now + (_TOUR_DELAY_S if is_on_tour else _DELAY_S)
         elif self.is_active(now) and self._advance_goal(now, position, is_at_entrance):
             self._start_s, self.has_failed = now + self._retry_delay_s, True
             self._retry_delay_s *= 2

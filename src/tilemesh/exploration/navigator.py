@@ -11,10 +11,10 @@ import numpy as np
 from tilemesh.exploration.contact import ContactSearch, Links
 from tilemesh.exploration.deployment import plan_first_goals
 from tilemesh.exploration.floor_survey import FloorSurvey
-from tilemesh.exploration.frontiers.survey import FrontierSurvey
 from tilemesh.exploration.map_return import MapReturn
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.relay_site import SITE_OPERATIONS, select_relay_site
+from tilemesh.exploration.resurvey.survey import TourSurvey
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.sectors import has_rooms
 from tilemesh.exploration.station import NEAR_STATION_SHARE, StationApproach
@@ -73,7 +73,7 @@ class Navigator:
         self._node_id, self._plan, self._table = node_id, plan, table
         is_scout = plan.get_role(node_id) == "scout"
         self._generator, self._charge = generator, charge
-        self._survey = FrontierSurvey(node_id, plan, table, generator, charge) if is_scout else None
+        self._survey = TourSurvey(node_id, plan, table, generator, charge) if is_scout else None
         self._floor_survey: FloorSurvey | None = None
         if verification is not None:
             self._floor_survey = FloorSurvey(plan, table, verification, generator, charge)

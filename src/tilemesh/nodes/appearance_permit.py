@@ -48,6 +48,9 @@ class PermitIssuer:
         self._has_lost_surface |= self._tile_areas_m2[tile] - area_m2 >= _MIN_LOST_AREA_M2
         self._tile_areas_m2[tile] = area_m2
 
+    def postpone_permit(self, now: float) -> None:
+        self._changed_at = max(self._changed_at, now)
+
     def check_permit(self, now: float) -> bool:
         if now >= self._checked_at + _INTERVAL_S:
             self._measure_growth(now)

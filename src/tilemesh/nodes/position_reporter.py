@@ -234,10 +234,10 @@ class PositionReporter:
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
         code = encode_flight_report(platform.get_flight_state())
         code |= DroneFlag.IMPAIRED * self.is_impaired(now)
-        if order := read_order(self._mesh, self._context.plan).order:
+        if order := read_order(self._mesh, self._context.team_plan).order:
             is_landed = platform.get_flight_state().phase is FlightPhase.LANDED
             code |= DroneFlag.ORDER_RETURN * order
-            code |= DroneFlag.HOME * (is_landed and is_home(self._context.plan, position))
+            code |= DroneFlag.HOME * (is_landed and is_home(self._context.team_plan, position))
         if self._context.node_id in self._context.plan.scout_ids:
             code |= DroneFlag.POSE_UNVERIFIED * (platform.pose_state is PoseState.UNVERIFIED)
             code |= DroneFlag.POSE_LOST * (platform.pose_state is PoseState.LOST)

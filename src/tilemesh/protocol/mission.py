@@ -10,7 +10,10 @@ from collections.abc import Container, Iterable, Sequence
 from typing import Final, Literal
 
 import msgspec
+import numpy as np
+from numpy.typing import NDArray
 
+from tilemesh.protocol.briefing import Briefing
 from tilemesh.protocol.geometry import TileGrid, Vector
 from tilemesh.protocol.site import Site
 from tilemesh.protocol.versions import EPOCH_COUNT
@@ -26,6 +29,7 @@ _MIN_SORTIE_EPOCH_COUNT: Final = 32
 _MAX_CLOSING_MARGIN_S: Final = 60.0
 """Covers a failover and the repetition of lost requests."""
 _CLOSING_MARGIN_FRACTION: Final = 0.25
+_REGION_TOLERANCE_M: Final = 1e-6
 
 Role = Literal["tablet", "replica", "scout"]
 OdometryKind = Literal["exact", "drifting", "unknown"]
@@ -98,6 +102,9 @@ class Sortie(msgspec.Struct, frozen=True):
     """When its scouts launched, if an earlier sortie was still on, whose logs they wrote to."""
     has_logs: bool = True
     """False for a sortie that has only joined earlier ones."""
+    briefing: Briefing = Briefing()
+    region: tuple[Vector, Vector] | None = None
+    """The lowest and the highest corner of the box to which the sortie is limited."""
 
     @property
     def launch_s(self) -> float:
@@ -327,6 +334,14 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
             return self.tablet_positions[self.tablet_ids.index(node_id)]
         joined, _ = self.locate_node(node_id)
         return joined.entrance if joined else self.entrance
+
+    def mark_region_tiles(self) -> NDArray[np.bool_]:
+        """Return, by tile, whether it overlaps the sortie's region. Without one, all do."""
+        if self.sortie.region is None:
+            return np.ones(self.grid.tile_count, np.bool_)
+        (low, high), centers = self.sortie.region, self.grid.compute_tile_centers()
+        half_m = np.divide(self.grid.tile_size_m, 2) - _REGION_TOLERANCE_M
+        return np.asarray(((centers + half_m > low) & (centers - half_m < high)).all(axis=1))
 
     def get_floor(self, z: float) -> int:
         return max(0, bisect.bisect_right(self.floor_levels_m, z) - 1)

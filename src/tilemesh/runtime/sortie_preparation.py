@@ -9,7 +9,9 @@ from typing import Final
 
 from msgspec.structs import replace
 
+from tilemesh.exploration.resurvey.viewpoints import Camera
 from tilemesh.model.scene_model import SceneModel
+from tilemesh.nodes.resurvey.briefing import create_briefing
 from tilemesh.nodes.tablet.match_positions import list_match_positions
 from tilemesh.nodes.tablet.sortie_start import build_checkpoint, has_views, prepare_tablet
 from tilemesh.protocol.messages import Quality
@@ -72,6 +74,10 @@ def prepare_sortie(
     sortie = replace(
         plan.sortie, checkpoint_digest=digest, has_map=has_map, match_positions=positions
     )
+    if sortie.joined_at is None:  # Otherwise its scouts have left already.
+        sensor = mission.scenario.sensor
+        camera = Camera(sensor.range_m, math.atan(sensor.height / 2 / sensor.focal_length_pixels))
+        sortie = replace(sortie, briefing=create_briefing(plan, views, camera))
     mission.plan = plan = replace(plan, sortie=sortie)
     for node_id, tiles in rebuilt.items():
         with open_disk(node_id) as disk:

@@ -40,7 +40,7 @@ def list_launches(scenario: Scenario) -> list[Launch]:
     sections = SortieSection(0, first.drones, replicas=first.replicas), *scenario.sorties
     for number, section in enumerate(sections):
         at_s, swarm = section.at_s, replace(first, drones=section.drones, replicas=section.replicas)
-        sortie = Sortie(number, at_s, drone_offset, first_epoch)
+        sortie = Sortie(number, at_s, drone_offset, first_epoch, region=section.region)
         if at_s < busy_until_s:
             start_s = math.ceil(busy_until_s) if busy_until_s < math.inf else math.inf
             start_s += _LOAD_S_PER_REPLICA * swarm.requested_replica_count

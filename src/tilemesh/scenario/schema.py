@@ -257,6 +257,8 @@ class SortieSection(Section, frozen=True):
     """0 is for a sortie that only joins an earlier one."""
     placement_error_m: Annotated[float, Meta(ge=0, le=100)] = 0
     placement_error_deg: Annotated[float, Meta(ge=0, le=180)] = 0
+    region: tuple[Point, Point] | None = None
+    """The lowest and the highest corner of the box to which the sortie is limited."""
 
 
 class Fault(Section, frozen=True):

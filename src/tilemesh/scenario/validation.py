@@ -67,6 +67,13 @@ def _validate_sorties(scenario: Scenario) -> None:
                 f"{key}.at_s = {section.at_s:g} must be after the launch before it, at "
                 f"{previous.section.at_s:g} s"
             )
+        if section.region and any(low >= high for low, high in zip(*section.region, strict=True)):
+            raise ScenarioError(f"{key}.region must be the lowest corner, and then the highest")
+        if section.region and launch.sortie.joined_at is not None:
+            raise ScenarioError(
+                f"{key}.region needs a launch after the earlier sorties have ended, at "
+                f"{previous.idle_s:g} s or later"
+            )
         if (section.replicas or 0) >= section.drones:
             raise ScenarioError(f"{key}.replicas leaves no scout among drones = {section.drones}")
         if 0 < (section.replicas or 0) < MIN_REPLICA_COUNT:

@@ -347,6 +347,10 @@ def plan_world(scenario: Scenario, building: Building) -> World:
     search_bounds = compute_search_bounds(scenario, building)
     create_grid(search_bounds, scenario.model.tile_m)  # Refuses an excess before planning.
     check_host_limits(np.ptp(search_bounds, axis=0), building.generated)
+    low, high = np.round(search_bounds, 2).tolist()
+    for index, region in enumerate(section.region for section in scenario.sorties):
+        if region and (np.minimum(region[1], high) <= np.maximum(region[0], low)).any():
+            raise ScenarioError(f"sorties[{index}].region is outside the box from {low} to {high}")
     return World(scenario, building, plan_flights(scenario, building))
 
 

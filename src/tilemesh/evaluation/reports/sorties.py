@@ -96,6 +96,8 @@ class SortieScorer:
                 positions, groups = truth.reference.positions, truth.reference_zones // 2
                 hit_s = visibility.points.find_first_seen(positions, THINNING_M, points_s)
                 tiles = _locate_tiles(plan.grid, positions)
+                is_in_region = plan.mark_region_tiles()[tiles]
+                tiles, groups, hit_s = (array[is_in_region] for array in (tiles, groups, hit_s))
             times = TileTimes(
                 plan.grid.tile_count, self._read_status(sample.t)
             ).compute_observation_times()
@@ -103,7 +105,7 @@ class SortieScorer:
             is_observed = np.isfinite(observed_s) & (observed_s >= max(start_s, UNKNOWN_TIME + 1))
             is_resurveyed = (hit_s <= sample.t) & is_observed[tiles]
             shares = (is_resurveyed[groups == group].mean() for group in np.unique(groups))
-            if min(shares) >= thresholds.MIN_SURFACE_SCORE:
+            if min(shares, default=0) >= thresholds.MIN_SURFACE_SCORE:
                 return sample.t - start_s
         return None
 

@@ -56,6 +56,10 @@ class HomingNavigator(Navigator):
         return self.order is FlightOrder.NONE and not (self.is_relay or self.has_sortie_ended)
 
     @property
+    def has_tour(self) -> bool:
+        return self._survey is not None and self._survey.has_tour
+
+    @property
     def needs_floor(self) -> bool:
         return self.accepts_tasks and not self._is_on_reserve and super().needs_floor
 

@@ -125,7 +125,7 @@ class Navigation:
             return TaskState.FINISHED
         if navigator is None or not navigator.accepts_tasks or region.last_tile >= grid.tile_count:
             return TaskState.DECLINED
-        if task != region and is_busy and not region.is_marked:
+        if task != region and (is_busy or navigator.has_tour) and not region.is_marked:
             return TaskState.DECLINED
         if self._platform.get_flight_state().remaining_s < MIN_TASK_FLIGHT_S:
             return TaskState.DECLINED

@@ -16,11 +16,14 @@ from tilemesh.nodes.navigation.messages import FloorAssignment, FloorRequest, Pe
 from tilemesh.nodes.navigation.navigation import Navigation
 from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
+from tilemesh.nodes.resurvey.briefed_views import BriefedViews
+from tilemesh.nodes.resurvey.progress import ResurveyProgress
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.contacts import list_probe_tiles
 from tilemesh.nodes.tablet.node import Tablet
-from tilemesh.protocol.hardware import SensorFrame, TrafficClass
+from tilemesh.protocol.hardware import Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Message
+from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
 
 _PROBE_INTERVAL_S: Final = 5.0
@@ -62,6 +65,13 @@ class _NavigationMixin(MeshNode):
 
 
 class ExploringScout(_NavigationMixin, Scout):
+    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
+        super().__init__(node_id, plan, platform, now)
+        self._briefed_views = BriefedViews(self._context, now)
+
+    def get_memory_bytes(self) -> int:
+        return super().get_memory_bytes() + self._briefed_views.nbytes
+
     @cached_property
     def _navigation(self) -> Navigation:
         return Navigation(self._context, self._verification.store)
@@ -91,6 +101,7 @@ class ExploringScout(_NavigationMixin, Scout):
         if (navigator := self._navigation.navigator) and navigator.has_sortie_ended:
             self._navigation.handle_sensor_frame(now, frame)
         else:
+            self._briefed_views.poll(now)
             super()._handle_corrected_frame(now, frame)
 
     def _is_in_transit(self) -> bool:
@@ -111,13 +122,21 @@ class ExploringTablet(_NavigationMixin, Tablet):
         super()._start_services(now)
         self._gaps, self._probe_s = MapGaps(self._context.plan), now
         self._floors = FloorDispatcher(self._context.plan)
+        self._resurvey = ResurveyProgress(self._context.plan)
         for row in self._store.newest_views.values():
             with suppress(MalformedDataError):
-                self._record_view(row.tile, self._context.model.decode_view(row.data, row.quality))
+                view = self._context.model.decode_view(row.data, row.quality)
+                self._record_view(row.tile, view)
+                if self._resurvey.is_active:  # Its next view is no growth of the map.
+                    self._feed.permits.record_area(row.tile, view.evidence)
 
     def poll(self, now: float) -> None:
-        if self._store.is_loaded and self._is_directing:
-            self._add_survey_tasks(now)
+        if self._store.is_loaded:
+            unseen_tiles = self._resurvey.pop_due_tiles(now, self._times)
+            if self._resurvey.is_active:
+                self._feed.permits.postpone_permit(now)
+            if self._is_directing:
+                self._add_survey_tasks(now, unseen_tiles)
         super().poll(now)
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
@@ -127,8 +146,10 @@ class ExploringTablet(_NavigationMixin, Tablet):
             assignment = self._floors.assign_floor(now, source, message)
             self._context.send_message(now, source, assignment, TrafficClass.CONTROL, key="floor")
 
-    def _add_survey_tasks(self, now: float) -> None:
-        if tiles := self._gaps.pop_due_tiles(now, partial(self._has_shard_contact, now)):
+    def _add_survey_tasks(self, now: float, unseen_tiles: list[int]) -> None:
+        tiles = self._gaps.pop_due_tiles(now, partial(self._has_shard_contact, now))
+        tiles = [t for t in dict.fromkeys(tiles + unseen_tiles) if self._resurvey.is_in_region[t]]
+        if tiles:
             self._regions.add_tasks(now, tiles)
         if now >= self._probe_s and not self._regions.has_tasks:
             self._probe_s = now + _PROBE_INTERVAL_S
@@ -146,4 +167,5 @@ class ExploringTablet(_NavigationMixin, Tablet):
         if name := self._views.get_name(tile):
             self._gaps.record_epoch(tile, get_epoch(name.version))
         self._gaps.record_cells(tile, view.cells)
-        self._floors.record_view(tile, view)
+        if self._resurvey.is_in_region[tile]:
+            self._floors.record_view(tile, view)

@@ -6,6 +6,7 @@ that lacks one answers with what it holds. See `feed_messages` for the nonce.
 """
 
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any, Final
 
@@ -21,6 +22,7 @@ from tilemesh.nodes.feed_messages import (
     FeedViews,
     Observation,
     SessionId,
+    Sighting,
     Sightings,
     ViewMetadata,
     compute_priority_checksum,
@@ -38,6 +40,8 @@ from tilemesh.protocol.versions import get_epoch, remove_epoch
 from tilemesh.replication.service import ReplicationService, ShardInfo
 
 _TICK_S: Final = 0.25
+_MAX_FORWARDED_COUNT: Final = 8
+"""Sightings in one message."""
 _IDLE_TICK_S: Final = 0.5
 _NEXT_BATCH_S: Final = 0.02
 """The radio is served between two batches."""
@@ -112,9 +116,15 @@ class Feed:
             self._request_count += 1
             session.queue.record_request(now, request, self._service.get_tile_version)
             session.is_announced, self.deadline_s = False, now
+            for tile in filter(session.queue.__contains__, self._observations.list_tiles()):
+                session.queue.record_sighting(tile)  # It may have come before the tablet's report.
 
-    def handle_sightings(self, now: float, sightings: Sightings) -> None:
+    def handle_sightings(self, now: float, source: int, sightings: Sightings) -> None:
         """A sighting of a version that this replica lacks says nothing about the one it has."""
+        shards = self._context.placement.tile_shards
+        tile = sightings.items[0].tile if sightings.items else len(shards)
+        if tile < len(shards) and source not in self._context.plan.replica_ids:
+            self._forward_sightings(now, int(shards[tile]), sightings.items)
         for sighting in sightings.items:
             sessions = [s for s in self._sessions.values() if sighting.tile in s.queue]
             version = self._service.get_tile_version(sighting.tile) if sessions else 0
@@ -123,6 +133,14 @@ class Feed:
                 for session in sessions:
                     session.queue.record_sighting(sighting.tile)
                 self.deadline_s = min(self.deadline_s, now + _TICK_S)
+
+    def _forward_sightings(self, now: float, shard: int, items: Sequence[Sighting]) -> None:
+        """Pass them on if another replica leads `shard`, since no scout repeats a sighting."""
+        context, info = self._context, self._service.get_shard_info(now, shard)
+        if info and info.leader is not None and info.leader != context.node_id:
+            for start in range(0, len(items), _MAX_FORWARDED_COUNT):
+                message = Sightings(tuple(items[start : start + _MAX_FORWARDED_COUNT]))
+                context.send_message(now, info.leader, message, TrafficClass.BACKLOG, priority=1)
 
     def poll(self, now: float) -> None:
         if now >= self.deadline_s:
@@ -154,6 +172,12 @@ class Feed:
             info = self._service.get_shard_info(now, session.shard)
             if not (info and info.readable and info.leader in (None, context.node_id)):
                 del self._sessions[key]
+                tiles = filter(session.queue.__contains__, self._observations.list_tiles())
+                items = [
+                    self._observations.pop_sighting(tile, self._service.get_tile_version(tile))
+                    for tile in tiles
+                ]
+                self._forward_sightings(now, session.shard, items)
         for shard in self._service.list_led_shards():
             if (info := self._service.get_shard_info(now, shard)) and info.readable:
                 for tablet_id in context.plan.tablet_ids:

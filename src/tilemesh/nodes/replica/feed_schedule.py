@@ -56,8 +56,8 @@ _QUIET_S: Final = 20.0
 _LARGE_COLOR_GAIN: Final = 0.9
 """So is a tile whose appearance has gained this much."""
 _PLAIN_COLOR_GAIN: Final = 0.01
-_SIGHTING_INTERVAL_S: Final = 10.0
-"""Observation times wait this long for more of their shard."""
+_SIGHTING_INTERVALS_S: Final = (1.0, 10.0)
+"""Observation times wait this long for more of their shard: in a resurvey, and with a permit."""
 _REMEASURE_INTERVAL_S: Final = 4.0
 _SMALL_GAIN_M2: Final = 1.0
 """A tile with a smaller unsent gain is compared with the held view only once per interval."""
@@ -240,7 +240,7 @@ class FeedQueue:
         else:
             self._ready_at[priority] = now + batch_bytes / bytes_per_s
         if priority == FeedPriority.REFINEMENT and batch_bytes < MAX_BATCH_BYTES:
-            self._sighting_at = now + _SIGHTING_INTERVAL_S
+            self._sighting_at = now + _SIGHTING_INTERVALS_S[credit.has_permit]
         for observation in batch.observations:
             row = self._get_row(observation.tile)
             row["sequence"], row["is_sighted"] = batch.sequence, False

@@ -51,7 +51,7 @@ class Replica(MeshNode):
         if isinstance(message, FeedRequest):
             self._feed.handle_request(now, source, message)
         elif isinstance(message, Sightings):
-            self._feed.handle_sightings(now, message)
+            self._feed.handle_sightings(now, source, message)
         elif isinstance(message, DroneState | PositionBatch):
             self._context.reporter.handle_message(now, source, message)
         elif isinstance(message, PointOffer):

@@ -1,16 +1,18 @@
 """When each tile of a replica's shards was last observed: by its evidence, or by a sighting.
 
-Sightings are soft state. After their loss a tile looks older than it is, but never newer.
+Sightings are soft state, which a leader passes to its successor if it can. After their loss
+a tile looks older than it is, but never newer.
 """
 
 import contextlib
 import itertools
+from collections import defaultdict
 from typing import Final
 
 import numpy as np
 from scipy import ndimage
 
-from tilemesh.model.codec.cell_set_codec import decode_timed_cell_set
+from tilemesh.model.codec.cell_set_codec import decode_timed_cell_set, encode_timed_cell_set
 from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.cell_sets import CellSet, convert_to_mask
 from tilemesh.model.field.layout import CELL_COUNT, FIRST_LEVEL_SITE
@@ -29,6 +31,7 @@ _TILE_BYTES: Final = 330
 _MAX_FLOOR_SET_COUNT: Final = 4
 _FLOOR_SET_BYTES: Final = 180
 _OPERATIONS_PER_TILE: Final = 30_000
+_HANDOVER_STEP_S: Final = 4
 _NO_TIMES: Final = np.zeros(BLOCK_COUNT, np.uint32)
 
 
@@ -58,6 +61,19 @@ class ObservationTable:
         if len(self._block_times) > _MAX_TILE_COUNT:
             del self._block_times[tile := next(iter(self._block_times))]
             self._floor_sets.pop(tile, None)
+
+    def list_tiles(self) -> list[int]:
+        return list(self._block_times)
+
+    def pop_sighting(self, tile: int, version: int) -> Sighting:
+        """Return all that is known of `tile`, for a successor. Its times are rounded down."""
+        times, masks = self._block_times.pop(tile), defaultdict[int, int](int)
+        for block in np.flatnonzero(times).tolist():
+            seen_at = int(times[block])
+            masks[seen_at - seen_at % _HANDOVER_STEP_S] |= 1 << block
+        floor_sets = self._floor_sets.pop(tile, {}).items()
+        floor_cells = tuple(encode_timed_cell_set(cells, seen_at) for seen_at, cells in floor_sets)
+        return Sighting(tile, version, tuple((mask, t) for t, mask in masks.items()), floor_cells)
 
     def compute_times(self, tile: int, state: TileState, view: TileView) -> tuple[int, ...]:
         """Return `ViewMetadata.observed_at`. `state` is the latest one, and `view` is of it.

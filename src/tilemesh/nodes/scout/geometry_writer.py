@@ -23,6 +23,20 @@ _REMAINDER_M2: Final = 3.0
 """If a read explains most samples, a remainder smaller than this waits for more."""
 
 
+class ComparisonObserver:
+    """Learns when the map has all that a scout had seen of a tile at some time."""
+
+    def is_urgent(self, tile: int) -> bool:
+        """Return whether even a small remainder of `tile` is to be written now."""
+        return False
+
+    def record_comparison(self, tile: int) -> None:
+        """`tile` has been read. Evidence that is no longer pending is in the map or in a delta."""
+
+    def record_saved(self, tile: int, version: int) -> None:
+        """The delta of the last comparison has made `version`, or none was needed."""
+
+
 class GeometryWriter(TileWriter[Delta]):
     def __init__(
         self,
@@ -44,6 +58,7 @@ class GeometryWriter(TileWriter[Delta]):
         self._forecast = forecast
         self._revalidator = revalidator
         self.view_observer: Callable[[float, int, TileView], None] = lambda *_: None
+        self.comparisons = ComparisonObserver()
 
     def estimate_unwritten_area(self, tile: int) -> float:
         """Return the m2 of `tile` that the map may lack; infinite while a delta is unresolved."""
@@ -83,14 +98,17 @@ class GeometryWriter(TileWriter[Delta]):
     def _fit_delta(self, now: float, tile: int, version: int, base: TileView) -> Delta | None:
         self._revalidator.record_read(tile, version)
         self.view_observer(now, tile, base)
-        if not (self._check_novelty(now, tile, base) or self._context.plan.send_redundant):
-            return None
-        if delta := self._evidence.fit_delta(tile, version, base):
+        is_novel = self._check_novelty(now, tile, base) or self._context.plan.send_redundant
+        if delta := self._evidence.fit_delta(tile, version, base) if is_novel else None:
             self._evidence.record_submit(delta)
             self._forecast.record_delta(tile, delta.unknown_count)
+        self.comparisons.record_comparison(tile)
+        if delta is None:
+            self.comparisons.record_saved(tile, version)
         return delta
 
     def _record_commit(self, delta: Delta, version: int) -> None:
+        self.comparisons.record_saved(delta.submit.tile, version)
         self._revalidator.record_own_version(delta.submit.tile, version)
         self._evidence.record_commit(delta, version)
 
@@ -113,6 +131,9 @@ class GeometryWriter(TileWriter[Delta]):
         if pending.is_backlog:
             pending.is_backlog = self._evidence.is_worth_writing(pending)
             return pending.is_backlog
-        is_due = pending.is_final or pending.replaces
+        is_urgent = self.comparisons.is_urgent(tile)
+        if is_urgent and pending.is_contradicted:  # However small, it holds back the sighting.
+            return True
+        is_due = pending.is_final or pending.replaces or is_urgent
         remainder_m2 = 0.0 if is_due else min(_REMAINDER_M2, before_m2 / 2)
         return after_m2 >= max(pending.min_novelty_m2, remainder_m2)

@@ -1,7 +1,8 @@
 """Tells each shard's leader which tiles the scout has seen, and found as they are mapped.
 
 Such a tile causes no delta, so without this it would look as old as its last change. A tile is
-reported only once the scout has compared it with the map, and has saved all that differs.
+reported only once the scout has compared it with the map, and has saved all that differs. It
+may see more meanwhile, so what it had seen at a comparison is reported when that has been saved.
 """
 
 import itertools
@@ -11,6 +12,7 @@ from collections import defaultdict
 from typing import Final
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from tilemesh.model.codec.cell_set_codec import encode_timed_cell_set
@@ -21,7 +23,7 @@ from tilemesh.nodes.feed_messages import Sighting, Sightings
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.priority_region import REGION_LIFETIME_S, PriorityRegion
 from tilemesh.nodes.scout.evidence import MIN_NOVELTY_M2, Evidence
-from tilemesh.nodes.scout.geometry_writer import GeometryWriter
+from tilemesh.nodes.scout.geometry_writer import ComparisonObserver, GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
@@ -39,16 +41,26 @@ _TIME_STEP_S: Final = 4
 _MAX_FLOOR_SET_COUNT: Final = 3
 _INTERVAL_S: Final = 20.0
 _REGION_INTERVAL_S: Final = 3.0
-_RESURVEY_INTERVAL_S: Final = 5.0
+_MIN_RESURVEY_INTERVAL_S: Final = 1.0
 """In a later sortie, most tiles cause no delta, so their sightings are its result."""
+_RESURVEY_INTERVAL_PER_TILE_S: Final = 0.05
+"""Per tile that a replica serves, since small batches would fill the radios of a large site."""
+_REPEAT_INTERVAL_S: Final = 12.0
 _MAX_TILE_COUNT: Final = 48
-_TILE_BYTES: Final = 950
+_TILE_BYTES: Final = 1020
 _FIXED_BYTES: Final = 4000
 """The reporter itself, and the free lists that the temporary objects of a frame fill."""
 
 
 class _SeenTile:
-    __slots__ = ("floor_sets", "frame_counts", "is_marked", "seen_at")
+    __slots__ = (
+        "floor_sets",
+        "frame_counts",
+        "is_marked",
+        "reported_at",
+        "reported_blocks",
+        "seen_at",
+    )
 
     def __init__(self) -> None:
         self.frame_counts = bytearray(BLOCK_COUNT)
@@ -57,6 +69,15 @@ class _SeenTile:
         """The cells in which floor has been seen since each time. The latest is last."""
         self.is_marked = False
         """It was seen as a part of the operator's priority region."""
+        self.reported_blocks, self.reported_at = 0, -math.inf
+        """The bit set of the blocks in the sightings since that time."""
+
+    def has_new_blocks(self, now: float) -> bool:
+        """Return whether a sighting would add a block, or repeat one that may have been lost."""
+        if now > self.reported_at + _REPEAT_INTERVAL_S:
+            self.reported_blocks, self.reported_at = 0, now
+        counts = enumerate(self.frame_counts)
+        return any(n == _MIN_FRAME_COUNT and not self.reported_blocks >> i & 1 for i, n in counts)
 
     def record_block(self, now: float, block: int) -> None:
         self.frame_counts[block] = min(self.frame_counts[block] + 1, _MIN_FRAME_COUNT)
@@ -81,6 +102,7 @@ class _SeenTile:
         for block, seen_at in enumerate(self.seen_at):
             if self.frame_counts[block] == _MIN_FRAME_COUNT:
                 self.frame_counts[block] = 0
+                self.reported_blocks |= 1 << block
                 mask, earliest_at = steps.get(seen_at // _TIME_STEP_S, (0, seen_at))
                 steps[seen_at // _TIME_STEP_S] = mask | 1 << block, min(earliest_at, seen_at)
         floor_cells = tuple(itertools.starmap(encode_timed_cell_set, self.floor_sets))
@@ -88,7 +110,7 @@ class _SeenTile:
         return Sighting(tile, version, tuple(steps.values()), floor_cells)
 
 
-class SightingReporter:
+class SightingReporter(ComparisonObserver):
     def __init__(
         self,
         context: NodeContext,
@@ -104,17 +126,48 @@ class SightingReporter:
         """The least recently seen first."""
         self._regions: dict[PriorityRegion, float] = {}
         """The operator's region and this scout's task in it, each with its time of arrival."""
+        self._is_in_region = context.plan.sortie.region and context.plan.mark_region_tiles()
+        """By tile, if the sortie has a region. What a scout passes outside it is not reported."""
+        self._compared: dict[int, Sighting] = {}
+        """By tile, what was seen before a delta that is not committed yet."""
+        self._saved: list[Sighting] = []
+        load_s = _RESURVEY_INTERVAL_PER_TILE_S * context.plan.grid.tile_count
+        self._resurvey_interval_s = max(
+            _MIN_RESURVEY_INTERVAL_S, load_s / context.plan.replica_count
+        )
+        self._is_resurvey, writer.comparisons = False, self
         self._shed_count = 0
         self._report_at = self._region_report_at = -math.inf
 
     @property
     def nbytes(self) -> int:
-        return _FIXED_BYTES + _TILE_BYTES * (len(self._tiles) + len(self._regions))
+        region_bytes = 0 if self._is_in_region is None else self._is_in_region.nbytes
+        count = len(self._tiles) + len(self._regions) + len(self._compared) + len(self._saved)
+        return _FIXED_BYTES + region_bytes + _TILE_BYTES * count
 
     def release_memory(self) -> bool:
         """Return False if nothing was held."""
-        tiles, self._tiles = self._tiles, {}
-        return bool(tiles)
+        has_entries = bool(self._tiles or self._compared)
+        self._tiles, self._compared = {}, {}
+        return has_entries
+
+    def is_urgent(self, tile: int) -> bool:
+        """Return whether the sighting of `tile` is what the operator waits for."""
+        seen = self._tiles.get(tile)
+        return bool(seen and (seen.is_marked or (self._is_resurvey and self._is_reported(tile))))
+
+    def record_comparison(self, tile: int) -> None:
+        """After a refusal, the earlier sighting is dropped: the tile then only looks older."""
+        if self._compared.pop(tile, None) and tile in self._tiles:
+            self._tiles[tile].reported_blocks = 0
+        is_due = self._check_evidence() and self.is_urgent(tile)
+        is_due = is_due and _MIN_FRAME_COUNT in self._tiles[tile].frame_counts
+        if is_due and not self._has_unsaved_evidence(tile):
+            self._compared[tile] = self._tiles[tile].pop_sighting(tile, 0)
+
+    def record_saved(self, tile: int, version: int) -> None:
+        if (sighting := self._compared.pop(tile, None)) and len(self._saved) < _MAX_TILE_COUNT:
+            self._saved.append(replace(sighting, version=version))
 
     def record_region(self, now: float, region: PriorityRegion) -> None:
         self._regions = {r: t for r, t in self._regions.items() if now - t < REGION_LIFETIME_S}
@@ -142,21 +195,28 @@ class SightingReporter:
         if now < self._region_report_at or not self._check_evidence():
             return
         retry_factor = self._context.mesh.get_retry_factor()
-        self._region_report_at = now + _REGION_INTERVAL_S * retry_factor
         is_permitted = has_permit(self._context)
-        is_resurvey = self._context.team_plan.sortie.number > 0 and not is_permitted
-        if includes_all := now >= self._report_at and (is_permitted or is_resurvey):
-            interval_s = _RESURVEY_INTERVAL_S if is_resurvey else _INTERVAL_S
-            self._report_at = now + interval_s * retry_factor
-        shard_items = defaultdict(list)
+        self._is_resurvey = self._context.team_plan.sortie.number > 0 and not is_permitted
+        interval_s = self._resurvey_interval_s if self._is_resurvey else _REGION_INTERVAL_S
+        self._region_report_at = now + interval_s * retry_factor
+        if includes_all := now >= self._report_at and is_permitted:
+            self._report_at = now + _INTERVAL_S * retry_factor
+        shard_items, unsaved_tiles = defaultdict(list), defaultdict(list)
+        for sighting in self._saved:
+            shard_items[self._context.placement.tile_shards[sighting.tile]].append(sighting)
+        self._saved = []
         for tile, seen in list(self._tiles.items()):
-            if not ((includes_all or seen.is_marked) and _MIN_FRAME_COUNT in seen.frame_counts):
+            is_urgent = seen.is_marked or (self.is_urgent(tile) and seen.has_new_blocks(now))
+            is_due = is_urgent or (includes_all and self._is_reported(tile))
+            if not (is_due and _MIN_FRAME_COUNT in seen.frame_counts):
                 continue
             shard = self._context.placement.tile_shards[tile]
             if self._is_saved(tile):
                 shard_items[shard].append(seen.pop_sighting(tile, self._writer.versions[tile]))
-            elif seen.is_marked:
-                self._compare_tile(now, shard, tile)
+            elif is_urgent:
+                unsaved_tiles[shard].append(tile)
+        for shard, tiles in unsaved_tiles.items():
+            self._compare_tiles(now, shard, tiles)
         for shard, items in shard_items.items():
             leader, message = self._directory.get_route(shard).target, Sightings(tuple(items))
             self._context.send_message(now, leader, message, TrafficClass.BACKLOG, priority=1)
@@ -166,7 +226,7 @@ class SightingReporter:
         is_verified = self._context.platform.pose_state is PoseState.VERIFIED
         shed_count = self._evidence.get_sample_counts()["shed"]
         if not is_verified or shed_count != self._shed_count:
-            self._tiles, self._shed_count = {}, shed_count
+            self._tiles, self._compared, self._shed_count = {}, {}, shed_count
         return is_verified
 
     def _locate_returns(self, frame: SensorFrame) -> NDArray[np.int64]:
@@ -178,19 +238,26 @@ class SightingReporter:
         points = floor_times.unproject_returns(frame, depth, step)
         return self._blocks.locate_points(points, float(frame.position[2]))
 
-    def _is_saved(self, tile: int) -> bool:
+    def _is_reported(self, tile: int) -> bool:
+        return self._is_in_region is None or bool(self._is_in_region[tile])
+
+    def _has_unsaved_evidence(self, tile: int) -> bool:
         pending = self._evidence.pending.get(tile)
-        if pending and (
+        return pending is not None and (
             pending.is_contradicted or pending.needs_read or pending.novelty_m2 >= MIN_NOVELTY_M2
-        ):
+        )
+
+    def _is_saved(self, tile: int) -> bool:
+        if self._has_unsaved_evidence(tile):
             return False
         is_outdated = tile in self._revalidator.outdated_tiles
         return tile in self._writer.versions and not (is_outdated or tile in self._writer)
 
-    def _compare_tile(self, now: float, shard: int, tile: int) -> None:
-        """Read `tile` and write what differs, without the wait that a small gain has."""
-        pending = self._evidence.pending.get(tile)
-        is_writable = pending is not None and self._evidence.is_worth_writing(pending)
-        has_slot = self._writer.count_free_slots(shard, WriteClass.FRESH) > 0
-        if is_writable and has_slot and tile not in self._writer:
-            self._writer.start_write(now, tile, WriteClass.FRESH)
+    def _compare_tiles(self, now: float, shard: int, tiles: list[int]) -> None:
+        """Read `tiles` as one batch and write what differs, without the wait of a small gain."""
+        evidence, writer = self._evidence, self._writer
+        pending = {t: evidence.pending[t] for t in tiles if t in evidence.pending}
+        tiles = [t for t in pending if t not in writer and evidence.has_unwritten_gain(pending[t])]
+        tiles.sort(key=lambda tile: -pending[tile].novelty_m2)
+        for tile in tiles[: writer.count_free_slots(shard, WriteClass.FRESH)]:
+            writer.start_write(now, tile, WriteClass.FRESH)
