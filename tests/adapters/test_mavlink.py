@@ -139,7 +139,8 @@ def test_stale_pose_lands_the_drone_for_good(is_px4, change):
 
 def test_estimator_without_a_position_lands_the_drone():
     flight = take_off()
-    flight.downlink.sender.estimator_status_send(0, mavlink.ESTIMATOR_ATTITUDE, *[0] * 8)
+    flags = mavlink.ESTIMATOR_ATTITUDE | mavlink.ESTIMATOR_PRED_POS_HORIZ_REL
+    flight.downlink.sender.estimator_status_send(0, flags, *[0] * 8)
     flight.run_for(1.3)
     assert not flight.autopilot.is_guided
     assert "estimator has no horizontal position" in flight.guidance.failure
@@ -287,6 +288,17 @@ def test_tcp_stream_with_noise_and_another_dialect_is_read_until_it_ends(capsys)
         now = flight._guidance._now
         wait_until(lambda: flight._guidance._now > now + 1.5)
     assert not capsys.readouterr().out
+
+
+def test_node_that_hangs_lands_the_drone(monkeypatch):
+    with closing(UdpDrone()) as drone, ExitStack() as stack:
+        flight = open_flight(drone.connection, stack)
+        wait_until(lambda: flight.describe_wait() is None)
+        flight.set_waypoint(ABOVE_ORIGIN, 0.0)
+        wait_until(lambda: flight.get_flight_state() and flight.is_following)
+        monkeypatch.setattr("tilemesh.adapters.mavlink.flight._NODE_TIMEOUT_S", 0.5)
+        wait_until(lambda: not drone.autopilot.is_armed)
+        assert "the node has hung" in flight.failure
 
 
 def test_missing_serial_port_is_named():

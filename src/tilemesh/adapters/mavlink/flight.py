@@ -74,6 +74,7 @@ class MavlinkFlight:
         self._guidance = Guidance(self._connection.protocol, config, frame, navigation)
         self._lock, self._is_closed = threading.Lock(), threading.Event()
         self._idle_s = 0.0
+        """Since the node last asked for the flight state."""
         self._thread = threading.Thread(target=self._run_guidance, name="mavlink", daemon=True)
         self._thread.start()
         stack.callback(self._stop_thread)
@@ -130,12 +131,11 @@ class MavlinkFlight:
             polled_at = now
             if guidance.failure and not is_reported:
                 is_reported = True
-                action = (
-                    "gets no command"
-                    if guidance.stage is Stage.RELEASED
-                    else "lands, and stays down"
+                action = "gets no command" if guidance.stage is Stage.RELEASED else "stays down"
+                action = "lands" if guidance.stage is Stage.LANDING else action
+                _logger.error(
+                    "%s. The drone %s; restart its node to fly again.", guidance.failure, action
                 )
-                _logger.error("%s. The drone %s until the node restarts.", guidance.failure, action)
 
     def _stop_thread(self) -> None:
         self.land()

@@ -13,6 +13,10 @@ POSE_MESSAGES: Final = ("LOCAL_POSITION_NED", "ATTITUDE")
 STATE_MESSAGES: Final = ("HEARTBEAT", "EXTENDED_SYS_STATE")
 _MAX_REORDERING_MS: Final = 2000
 _POSITION_FLAGS: Final = mavlink.ESTIMATOR_POS_HORIZ_REL | mavlink.ESTIMATOR_POS_HORIZ_ABS
+_PREDICTED_FLAGS: Final = (
+    mavlink.ESTIMATOR_PRED_POS_HORIZ_REL | mavlink.ESTIMATOR_PRED_POS_HORIZ_ABS
+)
+"""Optical flow gives a position only above the ground."""
 
 
 class Vehicle:
@@ -57,7 +61,8 @@ class Vehicle:
             self.received_at[kind] = now
             self._is_on_ground = message.landed_state == mavlink.MAV_LANDED_STATE_ON_GROUND
         elif kind == "ESTIMATOR_STATUS":
-            self.has_valid_estimate = bool(message.flags & _POSITION_FLAGS)
+            flags = _POSITION_FLAGS | _PREDICTED_FLAGS * (not self.is_airborne)
+            self.has_valid_estimate = bool(message.flags & flags)
         elif kind == "BATTERY_STATUS":  # -1 and 0 mean that the autopilot has no estimate.
             percent = message.battery_remaining
             self.battery_fraction = percent / 100 if percent >= 0 else 1.0
