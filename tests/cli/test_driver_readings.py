@@ -17,6 +17,7 @@ from tilemesh.hardware import (
     ReceivedFrame,
     run_node,
 )
+from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.protocol.flight_report import encode_flight_report
 from tilemesh.runtime.run_directory import read_records
 from tilemesh.scenario.errors import ScenarioError
@@ -56,6 +57,23 @@ def test_frames_without_a_signal_strength_are_received(directory):
     run_node(directory.path, "replica-001", replica := ScriptedDriver(received=received))
     assert any(item.recipients == (0,) for item in replica.transmissions)
     assert directory.read_final_telemetry("replica-001")[0].status["invalid_readings"] > 0
+
+
+def test_stall_within_a_cycle_is_no_jump_of_the_position(directory, monkeypatch):
+    class MovingDriver(ScriptedDriver):
+        def get_position(self):
+            return 1 + self.t / 2, 1.0, 1.0
+
+    def track_after_stall(platform, now, track=CorrectedPlatform.track_position):
+        driver.t += 0.5
+        offsets_m.append(platform.get_position()[0] - now / 2)
+        track(platform, now)
+
+    driver, offsets_m = MovingDriver(), []
+    monkeypatch.setattr(CorrectedPlatform, "track_position", track_after_stall)
+    run_node(directory.path, "scout-004", driver)
+    assert len(offsets_m) > 3
+    assert offsets_m == pytest.approx([1] * len(offsets_m))
 
 
 def test_negative_flight_time_is_reported_as_spent():

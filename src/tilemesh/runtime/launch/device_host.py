@@ -138,7 +138,7 @@ class DeviceHost:
         """A frame is cancelled outside a launch, and while an earlier boot fills the queue."""
         if self._clock.timer_s >= self._save_at:
             self._save_time()
-        for command in boot.run_cycle(self._read_time()):
+        for command in boot.run_cycle(self._read_time):
             if not isinstance(command, Send):
                 self._commands.append(command)
             elif self._membership.state is State.MEMBER and len(self._sends) < QUEUE_FRAMES:

@@ -1,7 +1,7 @@
 """The driver loop on a driver's own devices: one boot of a node, within one launch."""
 
 import secrets
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -43,13 +43,16 @@ class NodeBoot(NodeLoop):
         platform.now, platform.waited_s = max(0.0, now), waited_s
         platform.is_launch_boot = is_launch_boot
         self._poses = None if node_id in plan.tablet_ids else PoseLog(directory, name)
+        self._devices: list[CheckedSensor | CheckedFlight] = []
         if devices.flight:
             launch_s = plan.get_launch_time_s(node_id) if self._poses else 0.0
-            platform.flight = CheckedFlight(devices.flight, readings, platform, launch_s)
+            platform.flight = flight = CheckedFlight(devices.flight, readings, platform, launch_s)
+            self._devices.append(flight)
         sensor = None
         if devices.sensor and self._poses:
             end_s = plan.duration_s or 0.0
             sensor = CheckedSensor(devices.sensor, readings, platform, self._poses, end_s)
+            self._devices.insert(0, sensor)  # It is the slower one.
         radio = replace(directory.read_scenario().radio, duplicate=0.0, reorder=0.0)
         # One slot is for a launch beacon.
         port = RadioPort(plan, radio, seed, QUEUE_FRAMES - 1, plan.id_limit)
@@ -61,10 +64,13 @@ class NodeBoot(NodeLoop):
         """Return the mission time of the last cycle."""
         return self._platform.now
 
-    def run_cycle(self, now: float) -> list[RadioCommand]:
+    def run_cycle(self, read_time: Callable[[], float]) -> list[RadioCommand]:
         """History records are durable before the next frame leaves, as the audit requires."""
         platform = self._platform
-        platform.now = now = max(now, platform.now)
+        platform.now = max(read_time(), platform.now)
+        for device in self._devices:
+            device.read_device()
+        platform.now = now = max(read_time(), platform.now)
         if self._poses is not None:
             self._poses.add_pose(now, platform.get_position(), platform.get_flight_state())
         self.advance(now)
