@@ -21,8 +21,8 @@ take-off, failsafe, frame conversion or pose interpolation, and the manual lacke
 | Silence | By the clock, or by intervals of at most 0.2 s | Intervals: a paused process would otherwise blame its devices |
 | ROS messages | Hand-written IDL classes, or types from rosbags | From rosbags, which the recordings already use. Cyclone's Python decoder makes a list of integers of each image, and its `bytes` has no type object, so a topic cannot be created with it |
 | ROS reliability | Reliable or best effort | Best effort, which matches both kinds of publisher. At 1280 x 720 on loopback, `sensor.is_reliable` changed nothing: 2.0 frames a second either way |
-| Rendering | OpenGL in software, or `mj_multiRay` | Rays: no system library. A frame of 64 x 48 takes 41 ms in a mesh of 25,000 faces |
-| Collisions | Mesh geoms, or a rigid flex | The flex. A mesh collides as its convex hull |
+| Rendering | OpenGL in software, or `mj_multiRay` | Rays: no system library. A frame of 64 x 48 takes 37 ms inside the duplex, and is most of the work. Splitting the geoms into 500 cells made that about 25 ms, and 13 ms into 4 around the fire station; generated buildings gain nothing |
+| Collisions | Mesh geoms, or a rigid flex | The flex. A mesh collides as its convex hull. `mj_step` rebuilds even a rigid flex's bounding boxes, so the other stages are called one by one: a second of 24 drones in 100,000 faces fell from 0.65 to 0.17 s |
 
 ## Checked against
 
@@ -49,6 +49,7 @@ All three scouts flew on and wrote again. A recall at 75 s had all nine drones h
 
 - **Frames during the take-off.** The node steers from each frame's position. With a frame from 0.2 m it held that height for seconds, and in the duplex two replicas dived back to the ground. Frames now start after the climb; the next run had no contact.
 - **A repeated command overrode the operator.** `NAV_LAND` was repeated until a heartbeat showed the new mode, for up to a second, and undid a mode switch in that second. An accepted command now waits for the next heartbeat.
+- **Nodes that share a directory raced at the launch.** One moved its own directory aside while another listed all stamps with `Path.glob`, which raises for a directory that has vanished.
 - **A cylinder does not rest on a flex.** Of eight landed drones, all still turned at 1 to 16 rad/s after 3 s. With a box, none did. The rolling drones also tripped the comparison of headings, which now runs only at the start.
 - **A mismatch of types counts as an incompatible QoS** in Cyclone, so the first message blamed reliability for a wrong `pose_type`.
 - **pymavlink installs lxml,** which pycollada then prefers, and which ends an element's text at a comment. Comments are now removed first.

@@ -11,19 +11,25 @@ from tilemesh.mujoco_swarm.airframes import weld_triangles
 from tilemesh.world.building import Building
 
 _MAX_COLOR_COUNT: Final = 64
+_CELL_COUNT: Final = 500
+"""A ray visits every face along it, also behind its first hit, except in geoms beyond its range."""
 
 
 class Renderer:
-    """A ray names only the geom that it hit, so each colour is a geom. Threads may share it."""
+    """A ray names only the geom that it hit, so a geom has one colour. Threads may share this."""
 
     def __init__(self, building: Building) -> None:
         spec, colors = mujoco.MjSpec(), []
-        triangles, labels = building.vertices[building.faces], _group_colors(building.face_colors)
+        triangles = building.vertices[building.faces]
+        size_m = np.ptp(building.vertices, axis=0).clip(min=1)
+        cells = triangles.mean(axis=1) // (size_m.prod() / _CELL_COUNT) ** (1 / 3)
+        keys = np.column_stack([_group_colors(building.face_colors), cells])
+        labels = np.unique(keys, axis=0, return_inverse=True)[1].ravel()
         for label in np.unique(labels):
             vertices, faces = weld_triangles(triangles[labels == label])
             if len(faces):
                 mesh = spec.add_mesh(
-                    name=f"color-{label}",
+                    name=f"part-{label}",
                     uservert=np.vstack([vertices, vertices[:1]]).ravel(),  # It needs four.
                     userface=faces.ravel(),
                     inertia=mujoco.mjtMeshInertia.mjMESH_INERTIA_SHELL,

@@ -39,7 +39,7 @@ _TICK_STEP_COUNT: Final = 5
 _TICK_S: Final = _TICK_STEP_COUNT * STEP_S
 _MAX_LAG_S: Final = 0.25
 """Beyond this, the physics skips time, and counts a stall."""
-_MAX_CAMERA_DELAY_S: Final = 0.1
+_MAX_CAMERA_DELAY_S: Final = 0.2
 """The physics waits for a slower image, so that a slow host does not change the camera."""
 _TIMEOUT_S: Final = 10.0
 """For all devices. They share a computer with all nodes, and stand still when it stalls."""
