@@ -20,6 +20,7 @@ Write schedules, the feed and air time.
 | [pushed-feed](decisions/pushed-feed.md) | The pushed feed |
 | [congestion-price](decisions/congestion-price.md) | Pace views, reads and writes by one price; the lag's parts, and the feed's roofline |
 | [coverage-broadcasts](decisions/coverage-broadcasts.md) | Leaders broadcast what is mapped, so that scouts read less; why a lower price is slower |
+| [colour-on-large-sites](decisions/colour-on-large-sites.md) | Why `field` is not detailed: the roofline, the scouts' memory, and a pause on the ground that was not kept |
 | [transit-evidence](decisions/transit-evidence.md) | Shed evidence from transit before it forces writes |
 
 ## Bugs

@@ -26,7 +26,9 @@ def test_overload_keeps_the_intake_and_short_queues_and_every_view_arrives_in_th
 
 
 @pytest.mark.parametrize("price", [1, 37, 12_345])
-def test_announcement_carries_the_price_within_five_percent(price):
-    payload = Announcement(7, Credit(64, 128, True, False, price)).encode()
+@pytest.mark.parametrize("has_backlog", [False, True])
+def test_announcement_carries_the_price_within_five_percent(price, has_backlog):
+    payload = Announcement(7, Credit(64, 128, True, False, price), has_backlog).encode()
     mesh = type("Mesh", (), {"get_announcement": lambda self, tablet_id: payload})()
-    assert read_announcement(mesh, 0) == (7, (64, 128, True, False, pytest.approx(price, rel=0.05)))
+    expected_credit = 64, 128, True, False, pytest.approx(price, rel=0.05)
+    assert read_announcement(mesh, 0) == (7, expected_credit, has_backlog)

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from testbed.nodes.probes import TEXTURED
 from tilemesh.nodes.coverage_messages import (
     COMPLETE_LEVEL,
     PAGE_TILE_COUNT,
@@ -13,17 +14,19 @@ from tilemesh.nodes.coverage_messages import (
     encode_levels,
     find_level,
     measure_level,
+    measure_texture_level,
 )
 from tilemesh.nodes.scout.evidence import PendingTile
 from tilemesh.protocol.messages import Quality, ReadReply
+from tilemesh.protocol.mission import TABLET_ID
 
 SMALL_SENSOR = "sensor.width=32", "sensor.height=24"
 
 
-def measure_levels(swarm, envelope):
+def measure_levels(swarm, envelope, measure=measure_level):
     service = swarm.get_node(envelope.source)._service
     return [
-        measure_level(swarm.model.build_view(service.load_state(tile), Quality.EVIDENCE))
+        measure(swarm.model.build_view(service.load_state(tile), Quality.EVIDENCE))
         for tile in swarm.placement.get_tiles(envelope.message.shard)
     ]
 
@@ -89,3 +92,30 @@ def test_only_the_deltas_of_others_lower_the_predicted_gain(start_swarm):
     assert (np.diff(gains_m2) < 0).all()
     forecast.record_delta(tile, unknown_count=0)
     assert forecast.predict_gain(tile, pending) == 10
+
+
+def test_scouts_drop_the_bulk_of_tiles_whose_texture_is_far_better(start_swarm):
+    swarm = start_swarm(*TEXTURED, "duration_s=100")
+    swarm.get_node(TABLET_ID)._feed.permits.check_permit = lambda now: False
+    scout = swarm.get_node(swarm.scout_ids[0])
+    writer, trained = scout._appearance, scout._appearance.store.trained_tiles
+    swarm.wait_until(lambda: sum(4 < item.coverage < 80 for item in trained.values()) >= 2)
+    tile, other = [t for t, item in trained.items() if 4 < item.coverage < 80][:2]
+    shard = swarm.placement.tile_shards[tile]
+    assert tile in writer._list_bulk_tiles()
+    is_covered = np.array(swarm.placement.get_tiles(shard)) == tile
+    levels = encode_levels((COMPLETE_LEVEL * is_covered).astype(np.uint8))
+    scout._forecast.handle_coverage(swarm.now, Coverage(shard, 0, levels, is_texture=True))
+    assert tile not in writer._list_bulk_tiles()
+    writer._drop_covered_tiles()
+    assert not (tile in trained and trained[tile].has_bulk)
+    assert trained[other].has_bulk
+
+
+def test_leader_announces_its_textures(start_swarm):
+    swarm = start_swarm(*TEXTURED)
+    swarm.drain()
+    last = [e for e in swarm.list_deliveries(Coverage) if e.message.is_texture][-1]
+    expected = measure_levels(swarm, last, measure_texture_level)
+    assert decode_levels(last.message.levels)[: len(expected)].tolist() == expected
+    assert max(expected) > 4

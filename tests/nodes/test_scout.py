@@ -220,6 +220,29 @@ def test_returning_scout_resumes_redundant_writes_once_its_backlog_is_resolved(s
     assert swarm.now < deadline_s
 
 
+def test_connected_scouts_yield_to_a_backlog_and_then_resume(start_swarm):
+    swarm = start_swarm("duration_s=150", *HOT_TILES, DROPOUT)
+    scouts = {scout_id: swarm.get_node(scout_id) for scout_id in swarm.scout_ids}
+    swarm.wait_until(lambda: any(scout._backlog.list_tiles() for scout in scouts.values()))
+    returned_ids = {n for n, scout in scouts.items() if scout._backlog.list_tiles()}
+
+    def count_connected_submits():
+        """Count them from 15 to 30 s after this call."""
+        swarm.run_for(15)
+        start_s = swarm.now
+        swarm.run_for(15)
+        submits = swarm.list_deliveries(Submit)
+        return sum(e.t > start_s and e.source not in returned_ids for e in submits)
+
+    swarm.accept_delivery = lambda e: e.source not in returned_ids or type(e.message) is not Submit
+    swarm.run_for(10)
+    yielding_count = count_connected_submits()
+    swarm.accept_delivery = lambda envelope: True
+    swarm.wait_until(lambda: not any(scout._backlog.list_tiles() for scout in scouts.values()))
+    swarm.run_for(10)
+    assert 0 < 2 * yielding_count < count_connected_submits()
+
+
 def test_queued_reply_after_a_timeout_lets_the_scout_start_other_writes(start_swarm):
     swarm = start_swarm(*HOT_TILES)
     scout_id = swarm.scout_ids[0]

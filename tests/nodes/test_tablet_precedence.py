@@ -6,18 +6,20 @@ from types import SimpleNamespace
 import pytest
 
 from tilemesh.nodes.feed_messages import Announcement, Credit
-from tilemesh.nodes.tablet_precedence import find_directing_tablet, limit_credit
+from tilemesh.nodes.tablet_precedence import CreditLimiter, find_directing_tablet
 
 OWN_CREDIT = Credit(512, 512, accepts_refinements=True, has_permit=True, price=2)
 
 
-def create_context(node_id, connected_ids, has_permit=False):
+def create_context(node_id, connected_ids, has_permit=False, sortie=0):
     announcement = Announcement(1, OWN_CREDIT._replace(has_permit=has_permit, price=64))
     mesh = SimpleNamespace(
         estimate_cost=lambda other: 1 if other in connected_ids else math.inf,
         get_announcement=lambda other: announcement.encode(),
     )
-    return SimpleNamespace(node_id=node_id, plan=SimpleNamespace(tablet_ids=(0, 25, 26)), mesh=mesh)
+    plan = SimpleNamespace(tablet_ids=(0, 25, 26), radio=SimpleNamespace(bytes_per_s=20_000))
+    plan.sortie = SimpleNamespace(number=sortie)
+    return SimpleNamespace(node_id=node_id, plan=plan, mesh=mesh)
 
 
 def test_the_lowest_tablet_in_contact_directs():
@@ -28,8 +30,20 @@ def test_the_lowest_tablet_in_contact_directs():
 
 
 def test_a_further_tablet_announces_a_higher_price_and_no_permit():
-    credit = limit_credit(create_context(25, {0}), OWN_CREDIT)
-    assert (credit.price, credit.has_permit, credit.accepts_refinements) == (8 * 64, False, False)
+    credit = CreditLimiter(create_context(25, {0}), 10).limit_credit(OWN_CREDIT)
+    assert (credit.has_permit, credit.accepts_refinements) == (False, False)
+    backlog_bytes_per_s = 2 * 10 * 1000 * 250 / credit.price  # Two tablets, ten shards.
+    assert backlog_bytes_per_s == pytest.approx(0.05 * 20_000)
+
+
+def test_changes_after_the_first_map_reach_a_further_tablet_at_its_own_price():
+    context = create_context(25, {0}, has_permit=True)
+    limiter = CreditLimiter(context, 10)
+    limiter.limit_credit(OWN_CREDIT)
+    context.mesh = create_context(25, {0}).mesh
+    credit = limiter.limit_credit(OWN_CREDIT)
+    assert (credit.price, credit.has_permit) == (OWN_CREDIT.price, False)
+    assert CreditLimiter(create_context(25, {0}, sortie=1), 10).limit_credit(OWN_CREDIT) == credit
 
 
 @pytest.mark.parametrize(
@@ -38,4 +52,4 @@ def test_a_further_tablet_announces_a_higher_price_and_no_permit():
     ids=["first", "first is lost", "first has its map"],
 )
 def test_any_other_tablet_keeps_its_credit(context):
-    assert limit_credit(context, OWN_CREDIT) == OWN_CREDIT
+    assert CreditLimiter(context, 10).limit_credit(OWN_CREDIT) == OWN_CREDIT

@@ -55,6 +55,18 @@ def test_evidence_waits_longer_if_it_is_small_distant_or_probably_mapped(start_s
     assert find_write_time(scout, near, large) == near_s
 
 
+def test_smallest_gains_become_due_together_and_none_is_late(start_swarm):
+    swarm = start_swarm(*TOWER)
+    schedule = swarm.get_node(swarm.scout_ids[0])._schedule
+    schedule.sensed_s, due_times_s = math.inf, {}
+    pending_tiles = {seen_s: PendingTile(0, 0, seen_s, 0.05) for seen_s in range(0, 90, 10)}
+    for now in range(600):
+        schedule.mark_final_tiles(now, pending_tiles)
+        due_times_s = {t: now for t, item in pending_tiles.items() if item.is_final} | due_times_s
+    assert len(set(due_times_s.values())) <= 2
+    assert all(300 < due_times_s[seen_s] - seen_s <= 480 for seen_s in pending_tiles)
+
+
 def test_transit_evidence_waits_for_an_idle_channel_despite_a_permit(start_swarm, monkeypatch):
     swarm = start_swarm(*TOWER)
     scout, shard = swarm.get_node(swarm.scout_ids[0]), 0

@@ -134,6 +134,20 @@ It receives 1.5 passes, at half of the tablet's radio. What stands in the way:
   It was 4.4 kB/s at 310 s, with tiles still waiting: a shard's demand counts for twice its last wait, so the price falls too slowly at the end.
 - **Conflict queries are a fifth of all hops.** Most name openings that the map does not cover, and get no reply. They cannot wait, since the frames that prove a collapse expire.
 
+## A price that falls sooner
+
+We drained a backlog on the bare mesh of 192 relays: 28 kB/s of views with uneven gains for 50 s, and then none. The overload is that of the test, 10 kB/s on a mesh of 2.5, with four seeds.
+
+| Option | 95% of the area, s | Intake from 60 to 110 s, kB/s | Overload's p90, s |
+|---|---|---|---|
+| Before: a shard's demand counts for twice its last wait | 82 | 4.6 | 6.6 to 9.0 |
+| **That wait shrinks with the price, and the demand fades once a batch is overdue** | 76 | 6.9 | 6.9 to 8.4 |
+| That, and a batch states its remaining backlog | 76 | 8.6 | |
+| A factor that halves the price while queues are short and the intake is under 80% of its recent best | 73 | 10.0 | **12.7 to 23.6** |
+| The same under 60% | | | 9.3 to 11.3 |
+
+The factor looked best until the overload test failed: the best of fifteen noisy intervals is more than the mesh can sustain, so the factor kept driving it into queues.
+
 ## Hot tiles
 
 With 50 scouts on 18 tiles, the new batches had 2.1 to 2.3% of their deltas refused, and 3.1% at a higher price, against a limit of 2%. The remainder of one refused delta then waited

@@ -14,7 +14,7 @@ for too long. We traced every read of seed 3202 with the gain that the scout had
 | First reads of a tile known to be complete | 670 | 1.0 | 1.0 | 67% |
 
 The forecast was right where it had news, but it seldom had any. Coverage came only with a base, and the leader measured at most six changed tiles for each
-reply. From 180 to 200 s, 2,857 reads expected 33,400 m² and found 2,000.
+reply. From 180 to 200 s, 2,857 reads were for 33,400 m² of novelty, and wrote 2,000.
 
 ## Decision
 

@@ -95,8 +95,18 @@ which has not been measured at that size. The first threshold for priority, half
 
 **So the limit of 10% is missed, and the higher price does little.** It was meant to hold the further tablets to a quarter of the first one's load, on the wrong guess that load is inverse
 to price. That holds only near the capacity: each tile is still sent at least once to each tablet, and each tablet has its own tree of position reports. The price has no measured gain of its own.
-Whether the late top shards follow from that load, or from drones that take a tablet at another entrance for their uplink, is not traced. Untried: tablets at one entrance share one
-feed over their single hop, and further tablets get nothing until the first has its map.
+Whether the late top shards follow from that load, or from drones that take a tablet at another entrance for their uplink, is not traced.
+
+**A fixed share replaced it.** Load *is* inverse to price once a shard has a backlog, so the price now follows from a budget: 5% of a radio for all further tablets, until the first permit
+of the first sortie. On the same tower with two entrances, flown to 200 s, one run each:
+
+| Seed | One tablet: usable; explored, s | Five: the first is usable; explored, s | Feed's MB: one; five | Others' recall at 200 s |
+|---|---|---|---|---|
+| 1 | 170; 147 | 155; 133 | 1.6; 2.7 | 0.74 to 0.77 |
+| 2 | 160; 151 | 175; 159 | 2.1; 3.0 | 0.70 to 0.74 |
+
+The mean is 165 s either way, and the lag 16 s against 19. The flights differ by more than that, so two seeds show only that the large delay is gone. The cost falls on the other tablets, none of
+which was usable by 200 s. Control bytes still double, since each tablet has its own tree of reports. Untried: tablets at one entrance share one feed over their single hop. That would triple the first one's radio time.
 
 ### A resurvey is slower than the first flight
 

@@ -38,6 +38,12 @@ def compute_local_credit(mesh: Mesh, tablet_id: int, credit: Credit) -> Credit:
     )
 
 
+def has_remote_backlog(mesh: Mesh, plan: MissionPlan) -> bool:
+    """Return whether a tablet has announced that some scout is writing a backlog."""
+    announcements = (read_announcement(mesh, tablet_id) for tablet_id in plan.tablet_ids)
+    return any(announcement and announcement.has_backlog for announcement in announcements)
+
+
 def compute_write_factor(mesh: Mesh, plan: MissionPlan) -> float:
     """Return the multiple of its site's price that a scout pays, by the least congested tablet."""
     prices = (

@@ -1,11 +1,13 @@
 """How completely a shard's tiles are mapped, which tells a scout what a read is likely to gain."""
 
 import bisect
+import math
 from typing import Annotated, Final
 
 import msgspec
 import numpy as np
 
+from tilemesh.model.appearance.selection import measure_coverage
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.field.views import TileView
 from tilemesh.model.kernel import Bytes
@@ -45,6 +47,8 @@ class Coverage(Message, frozen=True, tag=27):
     """Which `PAGE_TILE_COUNT` of the shard's tiles, in ascending order."""
     levels: Annotated[bytes, msgspec.Meta(max_length=PAGE_TILE_COUNT // len(_SHIFTS))]
     """Four bits per tile."""
+    is_texture: bool = False
+    """The levels are those of `measure_texture_level`, and not of `measure_level`."""
 
 
 def find_level(unknown_count: int) -> int:
@@ -53,6 +57,12 @@ def find_level(unknown_count: int) -> int:
 
 def measure_level(view: TileView) -> int:
     return find_level(int(np.count_nonzero(view.codes.cells == CELL_UNKNOWN)))
+
+
+def measure_texture_level(view: TileView) -> int:
+    """Return the square root of the view's `selection.measure_coverage`, rounded down."""
+    coverage = measure_coverage(view.appearance.copy_blocks()) if view.appearance else 0.0
+    return min(math.isqrt(int(coverage)), COMPLETE_LEVEL)
 
 
 def encode_levels(levels: Bytes) -> bytes:

@@ -56,10 +56,12 @@ class Announcement(NamedTuple):
     nonce: int
     """32 random bits, which the tablet draws at each boot and after each pause."""
     credit: Credit
+    has_backlog: bool = False
+    """Some scout is writing the evidence of an outage, which redundant writes must await."""
 
     def encode(self) -> bytes:
         """Each rate is rounded to a power of the square root of 2."""
-        bits = 2 * self.credit.accepts_refinements + self.credit.has_permit
+        bits = 4 * self.has_backlog + 2 * self.credit.accepts_refinements + self.credit.has_permit
         for rate in self.credit[:2]:
             code = min(round(2 * math.log2(max(rate, 1))), _MAX_CREDIT_CODE)
             bits = bits << _CREDIT_BITS | code
@@ -77,7 +79,9 @@ def read_announcement(mesh: Mesh, tablet_id: int) -> Announcement | None:
     flags, code = divmod(bits, 2**_CREDIT_BITS)
     rates = 2 ** (code / 2), 2 ** (priority_code / 2)
     price = 2 ** (price_code / _PRICE_STEPS_PER_OCTAVE)
-    return Announcement(nonce, Credit(*rates, bool(flags & 2), bool(flags & 1), price))
+    return Announcement(
+        nonce, Credit(*rates, bool(flags & 2), bool(flags & 1), price), bool(flags & 4)
+    )
 
 
 class SessionId(msgspec.Struct, frozen=True, array_like=True, order=True):

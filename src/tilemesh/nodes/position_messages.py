@@ -25,6 +25,8 @@ class DroneFlag(IntFlag):
     """The `FlightOrder` that the drone has, if any."""
     HOME = 4096
     """It has landed at the entrance of its launch. Only a drone with an order reports this."""
+    BACKLOG = 8192
+    """A scout is writing the evidence of an outage."""
 
 
 class DroneState(Message, frozen=True, tag=21):

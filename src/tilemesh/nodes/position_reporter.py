@@ -89,8 +89,9 @@ class PositionReporter:
         self._scouts: dict[int, tuple[float, DroneState]] = {}
         """By attached scout, its last state and the time of its arrival."""
         self.is_impaired: Callable[[float], bool] = lambda now: False
+        self.has_backlog: Callable[[float], bool] = lambda now: False
         self.list_statuses: Callable[[float, int], tuple[FeedStatus, ...]] = lambda now, tablet: ()
-        """The node's role sets these two."""
+        """The node's role sets these three."""
         self._trees = {tablet_id: _Tree(tablet_id, now) for tablet_id in context.plan.tablet_ids}
         self._state_sent_at = -math.inf
         self._routed_at = math.inf
@@ -241,4 +242,5 @@ class PositionReporter:
         if self._context.node_id in self._context.plan.scout_ids:
             code |= DroneFlag.POSE_UNVERIFIED * (platform.pose_state is PoseState.UNVERIFIED)
             code |= DroneFlag.POSE_LOST * (platform.pose_state is PoseState.LOST)
+            code |= DroneFlag.BACKLOG * self.has_backlog(now)
         return DroneState(x, y, z, code)

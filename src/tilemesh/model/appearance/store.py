@@ -99,6 +99,10 @@ class AppearanceStore:
     def has_samples(self) -> bool:
         return bool(self._buffers or self._batches)
 
+    @property
+    def has_bulk(self) -> bool:
+        return any(trained.has_bulk for trained in self.trained_tiles.values())
+
     def is_training(self, tile: int) -> bool:
         return any(batch.tile == tile for batch in self._batches)
 
@@ -172,6 +176,12 @@ class AppearanceStore:
         while self._feature_bytes > _MAX_FEATURE_BYTES:
             if not self._reduce_features():
                 self._drop_markings()
+
+    def drop_bulk(self, tile: int) -> None:
+        """Keep only the unsent markings among the trained blocks of `tile`."""
+        marking_version, blocks = self.trained_tiles[tile].marking_version, self.take_features(tile)
+        if marking_version < math.inf:
+            self.add_features(tile, blocks[selection.find_markings(blocks)], marking_version)
 
     def release_bulk(self) -> bool:
         """Reduce one tile of the larger part; return False if only a few markings are left."""
@@ -263,10 +273,7 @@ class AppearanceStore:
         coverages = {t: coverage for t, coverage in coverages.items() if t not in self.kept_tiles}
         if not coverages:
             return False
-        tile = min(coverages, key=coverages.__getitem__)
-        marking_version, blocks = self.trained_tiles[tile].marking_version, self.take_features(tile)
-        if marking_version < math.inf:
-            self.add_features(tile, blocks[selection.find_markings(blocks)], marking_version)
+        self.drop_bulk(min(coverages, key=coverages.__getitem__))
         return True
 
     def _drop_markings(self) -> bool:

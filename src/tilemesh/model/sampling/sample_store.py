@@ -405,6 +405,10 @@ class SampleStore:
         self._cache.release_memory()
         return True
 
+    def evict_mapped_tile(self) -> bool:
+        """Evict a mapped tile; return False if the cache is at `_MIN_CACHE_BYTES`."""
+        return self._cache.nbytes > _MIN_CACHE_BYTES and self.evict_cache_entry()
+
     def pack_buffer(self, open_count: int = 0) -> bool:
         """Pack the least recently used buffer; return False if at most `open_count` are open."""
         if len(self._buffers) <= open_count:

@@ -12,11 +12,13 @@ from typing import Final
 import numpy as np
 
 from tilemesh.model.field.observation_times import get_observation_time
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.coverage_messages import (
     PAGE_TILE_COUNT,
     Coverage,
     encode_levels,
     measure_level,
+    measure_texture_level,
 )
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
@@ -37,7 +39,7 @@ _MAX_REQUEST_COUNT: Final = 32
 _MAX_MEASURED_COUNT: Final = 4
 """Per tick, so that the radio is served in between."""
 _REQUEST_BYTES: Final = 250
-_PAGE_BYTES: Final = 900
+_PAGE_BYTES: Final = 1000
 
 
 @dataclass(slots=True)
@@ -47,12 +49,14 @@ class _Page:
     versions: np.ndarray
     """Those of which `levels` were measured."""
     levels: np.ndarray
+    """A row for geometry, and one for texture."""
     read_at: float = -math.inf
     sent_at: float = -math.inf
     has_changed: bool = False
 
-    def create_message(self) -> Coverage:
-        return Coverage(self.shard, self.number, encode_levels(self.levels))
+    def create_message(self, *, is_texture: bool = False) -> Coverage:
+        levels = encode_levels(self.levels[int(is_texture)])
+        return Coverage(self.shard, self.number, levels, is_texture)
 
 
 class CoverageServer:
@@ -108,7 +112,7 @@ class CoverageServer:
         number = bisect.bisect_left(tiles, tile) // PAGE_TILE_COUNT
         if (page := self._pages.pop((shard, number), None)) is None:
             count = min(PAGE_TILE_COUNT, len(tiles) - number * PAGE_TILE_COUNT)
-            page = _Page(shard, number, np.zeros(count, np.uint32), np.zeros(count, np.uint8))
+            page = _Page(shard, number, np.zeros(count, np.uint32), np.zeros((2, count), np.uint8))
         self._pages[shard, number] = page
         if len(self._pages) > _MAX_PAGE_COUNT:
             del self._pages[next(iter(self._pages))]
@@ -124,16 +128,21 @@ class CoverageServer:
         versions = np.array([self._service.get_tile_version(tile) for tile in tiles])
         indices = np.flatnonzero(versions != page.versions)[:max_count]
         for index in indices.tolist():
-            state, level = self._service.load_state(tiles[index]), 0
+            state, levels = self._service.load_state(tiles[index]), [0, 0]
             if state and get_observation_time(state) >= context.plan.sortie.start_s:
-                level = measure_level(context.model.build_view(state, Quality.EVIDENCE))
-            page.has_changed |= level != page.levels[index]
-            page.versions[index], page.levels[index] = versions[index], level
+                view = context.model.build_view(state, Quality.EVIDENCE)
+                levels = [measure_level(view), measure_texture_level(view)]
+            page.has_changed |= levels != page.levels[:, index].tolist()
+            page.versions[index], page.levels[:, index] = versions[index], levels
         return len(indices)
 
     def _broadcast_page(self, now: float, page: _Page) -> None:
         context = self._context
-        if page.has_changed or now >= page.sent_at + _REPEAT_INTERVAL_S:
-            payload = encode_message(page.create_message())
+        if not page.has_changed and now < page.sent_at + _REPEAT_INTERVAL_S:
+            return
+        for is_texture in (
+            (False, True) if has_permit(context) and page.levels[1].any() else (False,)
+        ):
+            payload = encode_message(page.create_message(is_texture=is_texture))
             if context.mesh.broadcast(now, payload, context.plan.scout_ids):
                 page.sent_at, page.has_changed = now, False

@@ -15,10 +15,12 @@ from tilemesh.model.field.views import TileView
 from tilemesh.model.findings.reports import list_person_tiles
 from tilemesh.model.kernel import Records
 from tilemesh.nodes.appearance_permit import has_permit
+from tilemesh.nodes.congestion_price import has_remote_backlog
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.priority_region import REGION_LIFETIME_S, PriorityRegion
 from tilemesh.nodes.scout.delta_ledger import FrozenDelta
 from tilemesh.nodes.scout.evidence import Evidence
+from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
@@ -46,6 +48,10 @@ _MAX_WAIT_S: Final = 60.0
 _MIN_COVERAGE: Final = 4.0
 _MIN_MAP_SHARE: Final = 0.6
 """The bulk that is worth a read, in blocks and relative to the map's. Any marking is worth one."""
+_MIN_KEPT_SHARE: Final = 0.4
+"""Bulk with less of the map's coverage is dropped, since further frames will hardly make it due."""
+_MIN_BATCH_SHARE: Final = 0.6
+"""Of the coverage of a batch's best tile."""
 _MAX_COVERAGE_COUNT: Final = 200
 _COVERAGE_ENTRY_BYTES: Final = 200
 _TRAINING_PAUSE_S: Final = 0.03
@@ -78,6 +84,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         evidence: Evidence,
         geometry: GeometryWriter,
         directory: ShardDirectory,
+        forecast: GainForecast,
     ) -> None:
         directory = DirectoryCopy(context, directory)
         reader = TileReader(context, directory, geometry.versions, Quality.EVIDENCE, cache_bytes=0)
@@ -85,6 +92,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._evidence = evidence
         self._ledger = evidence.ledger
         self._geometry = geometry
+        self._forecast = forecast
         self._step = compute_quantizer_step(context.plan)
         self._refused_ids: dict[int, list[DeltaId]] = {}
         self._map_coverages: dict[int, float] = {}
@@ -160,13 +168,42 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         for tile in self._list_marking_tiles():
             if is_permitted or tile in self._geometry.versions:
                 self._start_write(now, tile, WriteClass.REGION, math.inf)
-        if not (self._region or self._picture_tiles or (is_permitted and now >= self._bulk_s)):
-            return
-        for tile in self._list_bulk_tiles():
-            if self._is_urgent(tile):
+        if self._region or self._picture_tiles:
+            for tile in filter(self._is_urgent, self._list_bulk_tiles()):
                 self._start_write(now, tile, WriteClass.REGION)
-            elif is_permitted and now >= self._bulk_s:
-                self._start_write(now, tile, WriteClass.APPEARANCE)
+        if is_permitted and now >= self._bulk_s and self._bulk_start_s is None:
+            self._start_bulk_writes(now)
+
+    def _start_bulk_writes(self, now: float) -> None:
+        """Write the best seen tile, with others of its shard that are seen nearly as well."""
+        self._drop_covered_tiles()
+        if self._is_sensing and has_remote_backlog(self._context.mesh, self._context.plan):
+            return
+        tiles = [t for t in self._list_bulk_tiles() if self._may_write(t, WriteClass.APPEARANCE)]
+        if not tiles:
+            return
+        shard, trained = self._get_shard(tiles[0]), self.store.trained_tiles
+        min_coverage = _MIN_BATCH_SHARE * trained[tiles[0]].coverage
+        tiles = [
+            t for t in tiles if self._get_shard(t) == shard and trained[t].coverage >= min_coverage
+        ][: self.count_free_slots(shard, WriteClass.APPEARANCE)]
+        for tile in tiles:
+            self._start_read(now, tile, WriteClass.APPEARANCE)
+        self._bulk_s, self._bulk_start_s = now + len(tiles) * self._bulk_interval_s, now
+
+    def _drop_covered_tiles(self) -> None:
+        """Free the bulk of tiles whose leader has announced a far better texture."""
+        for tile, trained in list(self.store.trained_tiles.items()):
+            is_covered = trained.coverage < _MIN_KEPT_SHARE * self._get_map_coverage(tile)
+            if is_covered and trained.has_bulk and not (tile in self or self._is_urgent(tile)):
+                self.store.drop_bulk(tile)
+
+    def _get_map_coverage(self, tile: int) -> float:
+        """Return 0 while blocks that the last read found worth a write are unsent."""
+        read_coverage = self._map_coverages.get(tile)
+        if read_coverage == 0:
+            return 0.0
+        return max(read_coverage or 0.0, self._forecast.get_texture_coverage(tile))
 
     def _create_store(self) -> AppearanceStore:
         model = self._context.model.appearance
@@ -187,7 +224,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         coverages = {}
         for tile, trained in self.store.trained_tiles.items():
             if trained.coverage >= _MIN_COVERAGE:
-                is_better = trained.coverage >= _MIN_MAP_SHARE * self._map_coverages.get(tile, 0)
+                is_better = trained.coverage >= _MIN_MAP_SHARE * self._get_map_coverage(tile)
                 if is_better or self._is_urgent(tile):
                     coverages[tile] = trained.coverage
         return sorted(coverages, key=coverages.__getitem__, reverse=True)
@@ -195,16 +232,22 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def _start_write(
         self, now: float, tile: int, write_class: WriteClass, max_area_m2: float = _MAX_UNWRITTEN_M2
     ) -> None:
-        if (
+        if self._may_write(tile, write_class, max_area_m2):
+            self._start_read(now, tile, write_class)
+
+    def _may_write(
+        self, tile: int, write_class: WriteClass, max_area_m2: float = _MAX_UNWRITTEN_M2
+    ) -> bool:
+        return (
             tile not in self
             and not self.store.is_training(tile)
-            and self.count_free_slots(self._get_shard(tile), write_class)
+            and self.count_free_slots(self._get_shard(tile), write_class) > 0
             and self._geometry.estimate_unwritten_area(tile) < max_area_m2
-        ):
-            needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
-            self.start_read(now, tile, write_class, write_class.write_priority * needs_grant)
-            if write_class is WriteClass.APPEARANCE:
-                self._bulk_s, self._bulk_start_s = now + self._bulk_interval_s, now
+        )
+
+    def _start_read(self, now: float, tile: int, write_class: WriteClass) -> None:
+        needs_grant = self._needs_grant(is_rebase=tile in self._refused_ids)
+        self.start_read(now, tile, write_class, write_class.write_priority * needs_grant)
 
     def _fit_delta(
         self, now: float, tile: int, version: int, base: TileView

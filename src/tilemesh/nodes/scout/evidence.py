@@ -176,6 +176,9 @@ class Evidence:
     def evict_cache_entry(self) -> bool:
         return self._store.evict_cache_entry()
 
+    def evict_mapped_tile(self) -> bool:
+        return self._store.evict_mapped_tile()
+
     def drop_redundant_tile(self, now: float) -> bool:
         """Drop a buffer that adds nothing to the map and is out of sight; return False if none."""
         for tile, pending in self.pending.items():

@@ -31,20 +31,26 @@ class GainForecast:
         self._map_levels = bytearray(context.plan.grid.tile_count)
         self._own_levels = bytearray(context.plan.grid.tile_count)
         """Of the scout's last view with its own deltas, to which its novelty is relative."""
+        self._texture_levels = bytearray(context.plan.grid.tile_count)
         self._received_s: dict[int, float] = {}
 
     @property
     def nbytes(self) -> int:
-        return 2 * len(self._map_levels) + _SHARD_BYTES * len(self._received_s)
+        return 3 * len(self._map_levels) + _SHARD_BYTES * len(self._received_s)
 
     def get_coverage_time(self, shard: int) -> float:
         return self._received_s.get(shard, -math.inf)
+
+    def get_texture_coverage(self, tile: int) -> float:
+        """Return a lower bound on the map's `selection.measure_coverage`, as last heard."""
+        return float(self._texture_levels[tile] ** 2)
 
     def handle_coverage(self, now: float, coverage: Coverage) -> None:
         if coverage.shard < len(self._placement.members):
             tiles = self._placement.get_tiles(coverage.shard)[coverage.page * PAGE_TILE_COUNT :]
             levels = decode_levels(coverage.levels)[: len(tiles)]
-            np.frombuffer(self._map_levels, np.uint8)[list(tiles[: len(levels)])] = levels
+            table = self._texture_levels if coverage.is_texture else self._map_levels
+            np.frombuffer(table, np.uint8)[list(tiles[: len(levels)])] = levels
             self._received_s[coverage.shard] = now
 
     def record_read(self, now: float, tile: int, view: TileView) -> None:

@@ -43,6 +43,8 @@ _OPEN_BUFFER_COUNT: Final = 32
 """About the tiles around the scout, which are packed only as the last resort before shedding."""
 _APPEARANCE_BYTES: Final = 280_000
 """Up to this size, textures outlast the geometry that was seen in transit."""
+_MIN_APPEARANCE_BYTES: Final = 170_000
+"""Up to this size, they also outlast the cached views of tiles that are out of sight."""
 _OPEN_PAGE_COUNT: Final = 16
 """The same for the pages of floor to verify."""
 
@@ -62,7 +64,7 @@ class Scout(MeshNode):
             self._context, self._evidence, self._directory, self._forecast, self._revalidator
         )
         self._appearance = AppearanceWriter(
-            self._context, self._evidence, self._writer, self._directory
+            self._context, self._evidence, self._writer, self._directory, self._forecast
         )
         self._verification = VerificationWriter(
             self._context,
@@ -78,11 +80,12 @@ class Scout(MeshNode):
         self._sightings = SightingReporter(
             self._context, self._directory, self._evidence, self._writer, self._revalidator
         )
-        self._backlog = Backlog(self._evidence, self._writer)
+        self._backlog = Backlog(self._context, self._evidence, self._writer)
         self._tick_s = self._schedule.sensed_s = now
         self._attached_s = math.inf
         self._is_attached = False
         self._context.reporter.is_impaired = self._lacks_frames
+        self._context.reporter.has_backlog = self._backlog.has_precedence
 
     def _lacks_frames(self, now: float) -> bool:
         is_flying = self._context.platform.get_flight_state().phase is FlightPhase.FLYING
@@ -114,6 +117,8 @@ class Scout(MeshNode):
                 or evidence.drop_redundant_tile(now)
                 or (appearance.nbytes > _APPEARANCE_BYTES and appearance.release_bulk())
                 or (self._is_attached and evidence.shed_transit_tile())
+                or (appearance.nbytes > _MIN_APPEARANCE_BYTES and appearance.release_bulk())
+                or (appearance.has_bulk and self._is_attached and evidence.evict_mapped_tile())
                 or appearance.release_bulk()
                 or self._verification.store.release_page(_OPEN_PAGE_COUNT)
                 or self._sightings.release_memory()
@@ -261,9 +266,8 @@ class Scout(MeshNode):
     def _start_writes(self, now: float) -> None:
         """Start the batches that are due, the one with the most new surface per hop first."""
         evidence, writer, schedule = self._evidence, self._writer, self._schedule
-        defers_redundant = self._backlog.has_precedence(now)
-        for pending in evidence.pending.values():
-            pending.is_final = schedule.is_evidence_final(now, pending)
+        defers_redundant = self._backlog.defers_redundant_writes(now)
+        schedule.mark_final_tiles(now, evidence.pending)
         pending_tiles = {
             tile: pending
             for tile, pending in evidence.pending.items()
@@ -300,5 +304,7 @@ class Scout(MeshNode):
                 writer.start_read(now, tile, write_class)
 
     def _start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
+        if write_class is WriteClass.REDUNDANT:
+            self._backlog.record_redundant_write(now)
         if not (write_class is WriteClass.BACKLOG and self._writer.write_on_cached_base(now, tile)):
             self._writer.start_write(now, tile, write_class)

@@ -53,6 +53,7 @@ _GAIN_EXPONENT: Final = 1.3
 _NEAR_DISTANCE: Final = 1.0
 """In radio ranges."""
 _MAX_WAIT_S: Final = 240.0
+_EARLY_FRACTION: Final = 0.6
 _FINAL_WAIT_FACTOR: Final = 12.0
 _DEPLOYMENT_WAIT_FACTOR: Final = 12.0
 """Multiples of the delay: the longest wait after the last frame, and for replicas to land."""
@@ -70,10 +71,10 @@ class WriteClass(Enum):
     FRESH = (TrafficClass.DELTA, 2, 32, 32)
     BACKLOG = (TrafficClass.BACKLOG, 2, 16, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
-    APPEARANCE = (TrafficClass.BACKLOG, 0, 1, REDUNDANT_PRIORITY)
+    APPEARANCE = (TrafficClass.BACKLOG, 1, 4, REDUNDANT_PRIORITY)
     """Bulk. It has waited for a permit, so it is not idle traffic, which one busy relay starves."""
     VERIFICATION = (TrafficClass.BACKLOG, 1, 8, REDUNDANT_PRIORITY)
-    """It has waited for a permit too, and precedes bulk."""
+    """It has waited for a permit too."""
     REGION = (TrafficClass.DELTA, 0, 4, 8)
     """Markings, and appearance in the operator's priority region."""
 
@@ -128,6 +129,7 @@ class WriteSchedule:
         if plan.radio.shared_channel:
             price = max(price, float(np.interp(load, _BUSY_TILE_COUNTS, _SITE_PRICES)))
         self._site_price = price * max(1.0, load / _FULL_TILE_COUNT)
+        self._phase = context.node_id * math.tau % 1
         self.low_memory_s = self.sensed_s = -math.inf
         """When samples last displaced most of the caches, and when the last frame came."""
 
@@ -137,12 +139,18 @@ class WriteSchedule:
     def is_memory_low(self, now: float) -> bool:
         return now - self.low_memory_s <= _LOW_MEMORY_S
 
-    def is_evidence_final(self, now: float, pending: PendingTile) -> bool:
-        """Return whether the smallest gain of `pending` is due: it has had its time to grow."""
-        if not self._expects_evidence(now):
-            return True
-        wait_s = _MAX_WAIT_S * (2 if self._is_map_growing() else 1)
-        return now - pending.mean_seen_s >= wait_s
+    def mark_final_tiles(self, now: float, pending_tiles: dict[int, PendingTile]) -> None:
+        """Make the smallest gains due once they have had their time to grow.
+
+        They become due in steps, so that they share their batches.
+        """
+        seen_s = math.inf
+        if self._expects_evidence(now):
+            seen_s = now - _MAX_WAIT_S * (2 if self._is_map_growing() else 1)
+            step_s = (1 - _EARLY_FRACTION) * _MAX_WAIT_S
+            seen_s += (self._phase * step_s - seen_s) % step_s
+        for pending in pending_tiles.values():
+            pending.is_final = pending.mean_seen_s <= seen_s
 
     def group_tiles(
         self, pending_tiles: dict[int, PendingTile]
@@ -243,10 +251,12 @@ class WriteSchedule:
             return []
         factor = compute_write_factor(self._context.mesh, self._context.plan)
         price, selected, surplus_kb = self._site_price * factor * hop_factor**2, [], 0.0
+        # An overdue tile takes the next ones along, which would each need a batch of their own.
+        max_wait_s = _MAX_WAIT_S * (_EARLY_FRACTION if age_s >= _MAX_WAIT_S else 1)
         for candidate in candidates:
             age_s = now - candidate.pending.mean_seen_s
             gain_m2 = _TYPICAL_GAIN_M2 * (candidate.gain_m2 / _TYPICAL_GAIN_M2) ** _GAIN_EXPONENT
-            has_paid = age_s >= _MAX_WAIT_S or candidate.pending.replaces  # A rebase paid before.
+            has_paid = age_s >= max_wait_s or candidate.pending.replaces  # A rebase paid before.
             paid_kb = math.inf if has_paid else gain_m2 * age_s / price
             if paid_kb >= _JOIN_FRACTION * _TILE_COST_KB:
                 selected.append(candidate)

@@ -71,6 +71,8 @@ class ContactTable:
         self._timeout_s = compute_silence_timeout(plan)
         self.gateways: dict[int, int] = {}
         """By scout, the relay that last reported it. It is not stored."""
+        self.backlog_at = -math.inf
+        """When a scout last had a backlog. Nor is this stored."""
 
     def record_report(self, created_at: float, relay: int, report: PositionReport) -> None:
         plan = self._plan
@@ -84,6 +86,8 @@ class ContactTable:
             previous = self.positions.get(name := plan.get_node_name(node_id))
             if previous and previous.t > received_at:
                 continue
+            if code & DroneFlag.BACKLOG:
+                self.backlog_at = max(self.backlog_at, received_at)
             # A scout on an autopilot maps while it relays.
             is_relay = node_id == relay and not (is_scout and plan.navigation.mode == "planned")
             is_sensor_off = is_scout and received_at > (plan.duration_s or math.inf)

@@ -7,12 +7,13 @@ from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.feed_messages import Announcement, FeedStatus, FeedViews
 from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.position_reporter import compute_silence_timeout
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.feed_credit import CreditController
 from tilemesh.nodes.tablet.shard_feed import ShardFeed
 from tilemesh.nodes.tablet.store import SwarmStatus
 from tilemesh.nodes.tablet.view_restorer import find_held_epoch
-from tilemesh.nodes.tablet_precedence import limit_credit
+from tilemesh.nodes.tablet_precedence import CreditLimiter
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.stations import estimate_flight_s
@@ -55,6 +56,7 @@ class FeedReceiver:
                 feed.contact_at = stored_status.shard_contact_s[shard] if stored_status else None
                 flight_s = _FLIGHT_MARGIN * float(estimate_flight_s(plan, plan.entrance, center))
                 feed.leader_due_at = now + (launch_s + flight_s) * (feed.contact_at is None)
+        self._limiter = CreditLimiter(context, len(self.feeds))
 
     def is_drained(self) -> bool:
         return all(
@@ -112,16 +114,20 @@ class FeedReceiver:
                     self._blank_epochs[shard] = epoch
         return versions
 
-    def poll(self, now: float, is_restoring: bool) -> None:
-        """`is_restoring` leaves the air time of colour to the deltas that the tablet sends."""
+    def poll(self, now: float, is_restoring: bool, backlog_at: float) -> None:
+        """`is_restoring` leaves the air time of colour to the deltas that the tablet sends.
+
+        `backlog_at` is when a scout last had a backlog.
+        """
         context, feeds = self._context, self.feeds.values()
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
-        credit = limit_credit(context, credit)
+        credit = self._limiter.limit_credit(credit)
         if is_restoring:
             credit = credit._replace(accepts_refinements=False, has_permit=False)
-        self.is_lightly_loaded = credit.accepts_refinements
-        self.has_spare_air_time = credit.has_permit and credit.accepts_refinements
-        context.mesh.set_announcement(now, Announcement(self.nonce, credit).encode())
+        has_backlog = now - backlog_at < compute_silence_timeout(context.plan)
+        self.is_lightly_loaded = credit.accepts_refinements and self._credits.is_geometry_light
+        self.has_spare_air_time = credit.has_permit and self.is_lightly_loaded
+        context.mesh.set_announcement(now, Announcement(self.nonce, credit, has_backlog).encode())
         retry_factor, delay_s = context.mesh.get_retry_factor(), self._credits.capacity.delay_s
         for feed in feeds:
             for request in feed.pop_requests(now, self.nonce, retry_factor, delay_s):

@@ -240,7 +240,7 @@ class Tablet(MeshNode):
             self._feed.set_priority_tiles(feed_tiles)
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
-        self._feed.poll(now, self._reconciler.is_restoring(now))
+        self._feed.poll(now, self._reconciler.is_restoring(now), self._contacts.backlog_at)
         self._archiver.record_withholding(now, self._list_withholding_shards(now))
         self._archiver.poll(now, self._feed.is_lightly_loaded, self._feed.has_spare_air_time)
 
