@@ -79,6 +79,9 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     options = "--output", drones.path, "--drones", 6, "--start-in", 20
     with pytest.raises(ScenarioError, match="state this one's --number"):
         run_sortie_command(bench.directory, *options)
+    (tmp_path / "file").touch()
+    with pytest.raises(ScenarioError, match="cannot create output directory"):
+        run_sortie_command(bench.directory, "--output", tmp_path / "file" / "drones", "--number", 1)
     assert "replica-005: UDP" in run_sortie_command(bench.directory, *options, "--number", 1)
     with pytest.raises(ScenarioError, match=r"next sortie of .* is 1"):
         run_sortie_command(bench.other, "--output", tmp_path / "unused", "--number", 2)

@@ -34,4 +34,20 @@ With 200 s of radio time, two sorties did not suffice, and the audit named the r
 These are single runs of one seed. The last row also stopped 35 merges of views that the restored deltas covered. A tablet at each entrance avoids all of this:
 without one, the first write came 24 to 63 s after the launch, instead of 5 to 8.
 
+That still failed after many sorties, since the deltas to restore are those of all of them: the 35th of a small incident, from the entrance of a destroyed tablet, left 4,874.
+Replicas can instead fetch a distant tablet's states, whose size is constant. Forced on `field-demo`, that took 156 s to the first verified pose, since each of three
+members fetches 0.9 MB through one tablet's radio. So states are chosen only when the deltas are both larger and too late. Untried: members that share one transfer.
+
 ## Errors do not add up
+
+`incident-demo` was reduced to 12 drones, two floors of 20 x 20 m, a 32 x 24 sensor and 130 s of radio time, and given errors of 0.5 m and 5 degrees. It kept its 36 sorties.
+`python -m benchmarks.incident_sorties` reads the run.
+
+| Sorties | Verified after p50 | Error p50, p90 | Worst floor's precision at the end | Largest flash |
+|---|---|---|---|---|
+| 0 | | | 99.89% | 5.2 MB |
+| 1 to 3 | 7 s | 0.04 to 0.05, 0.05 to 0.09 m | 99.74% | 3.0 MB |
+| 17 to 19 | 7 s | 0.03 to 0.05, 0.05 to 0.09 m | 99.45% | 2.6 MB |
+| 31 to 33 | 7 to 8 s | 0.03 to 0.05, 0.06 to 0.09 m | 99.19% | 3.6 MB |
+
+The pose errors are flat. Precision still falls by 0.02 points a sortie; that is not traced. Outliers that no later scout retracts are the likely cause.

@@ -124,6 +124,8 @@ class SiteDirectory:
         with self._lock_tablets():
             tablet_ids = [plan.tablet_ids[earlier.tablet_ids.index(n)] for n in self._tablet_files]
             if plan.sortie.has_logs:
+                for name in plan.list_names(plan.drone_ids):  # Left by an attempt that failed.
+                    shutil.rmtree(self.directory.get_node_directory(name), ignore_errors=True)
                 now = self.read_time()
                 mission = Mission(world, plan, self.directory.path, DEFAULT_OPTIONS)
                 prepare_sortie(mission, tablet_ids, tablet_ids, now, allows_blank=allows_blank)
