@@ -42,3 +42,14 @@ def build_tower_world(directory, seed, *overrides, rod_count=0, collapse_s=None)
         world._buildings.append(collapsed.building)
         world._sources.append(collapsed._sources[0])
     return world
+
+
+def build_open_sided_world(directory):
+    """Decks with parapets, joined only by the open air."""
+    levels_m, site = (0, 5, 10, 15), Site(16, entrance=(12, -1, 1.25))
+    site.add_terrain(24, 12, 4)
+    for level_m in (*levels_m, 20):
+        site.add_box((0, 24), (0, 12), (level_m - 0.6, level_m + 2))
+        site.cut_box((0.5, 23.5), (0.5, 11.5), (level_m, level_m + 2))
+    settings = f"building.floor_levels_m={list(levels_m)}", "faults=[]"
+    return build_world(site.load_scenario(directory, *settings))

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from testbed.exploration.flights import TOWER
 from testbed.exploration.swarm import Swarm
 from testbed.exploration.worlds import create_plan, create_world
 from tilemesh.exploration.contact import ContactSearch, Links
@@ -102,10 +103,24 @@ def test_landed_scout_that_hears_only_the_tablet_searches():
     assert is_searching((TABLET_ID,), has_majority=False, is_relay=False)
 
 
-@pytest.mark.parametrize("seed", [3, pytest.param(35, marks=STAYS_APART)])
-def test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority(seed):
-    tower = ("building.floors=5", "building.collapse=0", "swarm.replicas=5")
-    swarm = Swarm(create_world(*tower, f"seed={seed}"))
+@pytest.mark.parametrize("is_heard_at_entrance", [True, pytest.param(False, marks=STAYS_APART)])
+def test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority(
+    is_heard_at_entrance, monkeypatch
+):
+    """Replica 3, on floor 2, reaches the tablet. It reaches floor 0 at the entrance at most."""
+    tower = ("building.floors=5", "building.collapse=0", "swarm.replicas=5", "radio.shadowing_m=0")
+    swarm = Swarm(create_world(*tower))
+    measure_distances = swarm._measure_distances
+
+    def measure_shadowed_distances(positions, source):
+        distances_m = measure_distances(positions, source)
+        is_heard = is_heard_at_entrance and math.dist(positions[5], swarm.plan.entrance) < 3
+        for pair, distance_m in ({3, TABLET_ID}, 39), ({3, 5}, 39 if is_heard else 41):
+            if source in pair and swarm.plan.get_floor(positions[3][2]) == 2:
+                distances_m[min(pair - {source})] = distance_m
+        return distances_m
+
+    monkeypatch.setattr(swarm, "_measure_distances", measure_shadowed_distances)
     del swarm.nodes[6]
 
     def is_joined():
@@ -138,3 +153,19 @@ def test_idle_scout_stays_on_a_cut_off_floor_after_its_relay_has_left(
         return scout.navigation.navigator.update(swarm.t + t, *state, links, False) is not None
 
     assert low_s <= next(filter(is_taking_off, range(200))) <= high_s
+
+
+@pytest.mark.parametrize(("duration_s", "expected"), [(1200, "deploying"), (75, "searching")])
+def test_relay_turns_back_in_time_although_a_relay_without_an_uplink_flies_behind_it(
+    duration_s, expected
+):
+    swarm = Swarm(create_world(*TOWER, f"duration_s={duration_s}"))
+    swarm.run_until(lambda: False, 30)
+    relay = swarm.nodes[1]
+    follower = relay.neighbours[0]._replace(
+        node_id=2, position=swarm.plan.entrance, is_landed=False, tablet_cost=math.inf
+    )
+    state = relay.get_position(), relay.get_flight_state()
+    for now in range(31, 65):
+        relay.navigation.navigator.update(now, *state, Links([follower], None), False)
+    assert relay.get_activity() == expected

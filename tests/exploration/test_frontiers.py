@@ -80,6 +80,11 @@ def test_last_scout_finds_the_second_flat_after_a_fault(tmp_path, fault):
     assert Coverage(swarm).fly_until_explored(timeout_s=150)
 
 
+def test_door_searcher_that_starts_indoors_leaves_once_no_room_is_left(tmp_path):
+    swarm = create_swarm(create_two_flats(), tmp_path, "building.entrance=[1, 6, 1.25]")
+    assert Coverage(swarm).fly_until_explored(timeout_s=120)
+
+
 def test_garage_gets_no_cell_map():
     swarm = Swarm(create_world("building.width_m=24", "building.depth_m=24", "swarm.drones=12"))
     fly_until(swarm, lambda: swarm.t >= 40, timeout_s=40)

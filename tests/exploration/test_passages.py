@@ -1,16 +1,19 @@
 """Passages through slabs: how tables merge, what a follower gains, and what overrules them."""
 
+import itertools
 import math
 import random
 
 import numpy as np
 import pytest
 
-from testbed.exploration.openings import build_tower_world
+from testbed.exploration.openings import build_open_sided_world, build_tower_world
 from testbed.exploration.swarm import Swarm
 from testbed.exploration.worlds import create_plan
+from tilemesh.exploration import outdoors, sector_table
 from tilemesh.exploration.blocks import FREE, OCCUPIED, THIN, get_bit, get_slot, has_state
 from tilemesh.exploration.deployment import plan_first_goals
+from tilemesh.exploration.passages import route
 from tilemesh.exploration.passages.guide import PassageGuide
 from tilemesh.exploration.passages.table import (
     LIFETIME_S,
@@ -19,6 +22,7 @@ from tilemesh.exploration.passages.table import (
     PassageTable,
     encode_passages,
 )
+from tilemesh.exploration.passages.voxels import find_hints, find_passages
 from tilemesh.exploration.sectors import create_sector_grid
 from tilemesh.exploration.voxel_map import VoxelMap
 from tilemesh.model.kernel import ignore_operations
@@ -119,17 +123,78 @@ def test_drone_that_has_seen_a_thin_object_trusts_no_passage():
     assert not list_free_columns(voxels)
 
 
-def deploy_swarm(world):
-    """Return the swarm, and each drone's flight time to its first goal, where it is removed."""
+def fill_voxels(voxels, state, start, stop):
+    for x, y, z in itertools.product(*map(range, start, stop)):
+        masks = voxels.window[get_slot(x >> 2, y >> 2, z >> 2)]
+        masks &= ~get_bit(x, y, z)
+        masks[state] |= get_bit(x, y, z)
+
+
+def create_opening(top):
+    """Return a map with an opening in the slab at z = 15, which is seen up to `top`."""
+    voxels = VoxelMap(GRID.origin_m, GRID.voxel_m, ignore_operations)
+    voxels.point = 50.0, 50.0, 7.0
+    fill_voxels(voxels, FREE, (25, 25, 2), (75, 75, 14))
+    fill_voxels(voxels, OCCUPIED, (25, 25, 14), (75, 75, 16))
+    fill_voxels(voxels, FREE, (40, 40, 14), (60, 60, top))
+    return voxels
+
+
+def list_passages(voxels):
+    return find_passages(voxels.window, voxels.labels, voxels.point, GRID.extent, 15, 1)
+
+
+def test_opening_is_a_hint_before_the_space_above_it_is_seen():
+    voxels = create_opening(top=16)
+    (hint,) = find_hints(voxels.window, voxels.labels, voxels.point, GRID.extent, 15, 1)
+    assert (hint["start"][:2].tolist(), hint["stop"][:2].tolist()) == ([40, 40], [60, 60])
+    assert not len(list_passages(voxels))
+
+
+@pytest.mark.parametrize("has_panel", [False, True])
+def test_follower_below_a_hanging_slab_heads_for_its_open_side(has_panel):
+    voxels, table = create_opening(top=22), create_table()
+    if has_panel:
+        fill_voxels(voxels, OCCUPIED, (39, 39, 9), (60, 61, 14))
+        fill_voxels(voxels, FREE, (40, 40, 10), (60, 60, 14))
+    table.merge_coded_passages(0, encode_passages(0, list_passages(voxels)), 0)
+    slabs, goal = np.array([0]), (50.0, 50.0, 24.0)
+    passages, heights = table.list_passages(0), table.slab_heights[slabs]
+    way = route.plan_route(passages, slabs, heights, goal, route.RouteWeights())
+    _, index, (x, y, _) = route.estimate_cost(way, (45.0, 50.0, 5.0), 0.0)
+    assert index >= 0
+    assert (x > 60) == has_panel
+    assert 40 < y < 60
+
+
+def test_passage_above_a_hanging_slab_is_not_shared_without_a_way_in():
+    voxels = create_opening(top=22)
+    fill_voxels(voxels, OCCUPIED, (39, 39, 9), (61, 61, 14))
+    fill_voxels(voxels, FREE, (40, 40, 10), (60, 60, 14))
+    assert not len(list_passages(voxels))
+
+
+@pytest.mark.parametrize(("top", "is_shared"), [(20, False), (24, True)])
+def test_small_opening_is_shared_only_with_room_to_look_around_above_it(top, is_shared):
+    voxels = create_opening(top)
+    fill_voxels(voxels, OCCUPIED, (40, 40, 14), (60, 60, 16))
+    fill_voxels(voxels, FREE, (45, 45, 14), (54, 54, 16))
+    assert bool(len(list_passages(voxels))) == is_shared
+
+
+def deploy_swarm(world, prepare=lambda swarm: None):
+    """Return the swarm, and each drone's flight time to its first goal. Scouts end there."""
     swarm, flight_times_s = Swarm(world), {}
+    prepare(swarm)
 
     def remove_deployed_drones():
         for node in swarm.list_drones():
             if (navigator := node.navigation.navigator) and not navigator.is_deploying:
                 launch_s = swarm.plan.get_launch_time_s(node.node_id)
-                flight_times_s[node.node_id] = swarm.t - launch_s
-                del swarm.nodes[node.node_id]
-        return not swarm.list_drones()
+                flight_times_s.setdefault(node.node_id, swarm.t - launch_s)
+                if not node.is_relay:
+                    del swarm.nodes[node.node_id]
+        return all(node.node_id in flight_times_s for node in swarm.list_drones())
 
     swarm.run_until(remove_deployed_drones, 90)
     return swarm, flight_times_s
@@ -147,10 +212,32 @@ def measure_fastest_climb_m_s(swarm):
     return np.median(speeds_m_s)
 
 
-def test_followers_climb_faster_than_their_cameras_can_see(tmp_path):
-    swarm, flight_times_s = deploy_swarm(build_tower_world(tmp_path, 11))
+@pytest.mark.parametrize("seed", [11, 12, 13])
+def test_followers_climb_faster_than_their_cameras_can_see(tmp_path, seed):
+    """The first drone knows the shaft, whose openings all hold the square from 5 to 8 m."""
+
+    def teach_shaft(swarm):
+        table = swarm.nodes[1].navigation.table
+        x, y, _ = (np.subtract((5.4, 5.4, 0), table.grid.origin_m) / table.grid.voxel_m).astype(int)
+        for z in table.passages.slab_heights[:4]:
+            box = encode_box((x, y, z - 12), (x + 11, y + 11, z + 11))
+            table.passages.merge_coded_passages(0, box, -math.inf)
+
+    swarm, flight_times_s = deploy_swarm(build_tower_world(tmp_path, seed), teach_shaft)
     assert len(flight_times_s) == swarm.plan.drone_count
     assert measure_fastest_climb_m_s(swarm) > 0.7
+
+
+def test_no_drone_hovers_at_open_sides_that_only_another_has_found(tmp_path, monkeypatch):
+    """There is no cell map, as in a larger garage."""
+    monkeypatch.setattr(sector_table, "has_memory_for_cells", lambda plan: False)
+    monkeypatch.setattr(outdoors, "_OPEN_SIDE_FLIGHT", 0)
+
+    def set_open_sided(swarm):
+        swarm.nodes[1].navigation.table.is_open_sided = True
+
+    swarm, flight_times_s = deploy_swarm(build_open_sided_world(tmp_path), set_open_sided)
+    assert len(flight_times_s) == swarm.plan.drone_count
 
 
 def test_followers_with_uncorrected_drift_hit_no_rim(tmp_path):

@@ -106,6 +106,10 @@ class Links(NamedTuple):
         strong = self._replace(neighbours=neighbours)
         return strong._replace(uplink=self.uplink and strong.find_nearest_uplink())
 
+    def remove_flying_relays(self) -> "Links":
+        """For a relay that has no time to wait until those behind it have searched and left."""
+        return self._replace(neighbours=[item for item in self.neighbours if item.is_landed])
+
     def list_nearby_relay_ids(self, plan: MissionPlan) -> list[int]:
         """Return the landed relays that are close enough to replace this node as a relay."""
         return [

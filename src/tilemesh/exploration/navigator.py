@@ -92,6 +92,8 @@ class Navigator:
         self._approach: StationApproach | None = None
         self._uplink_position: Vector | None = None
         """Of the relay that has ended a search among walls, until the next plan."""
+        self._linked_position = plan.entrance
+        """Where the drone last had an uplink."""
         self._return: StationReturn | None = None
         self._is_take_off_due = False
         if not is_scout:
@@ -246,6 +248,12 @@ class Navigator:
         is_mobile = self._survey is not None and (self.is_flying or not self.is_relay)
         if is_ending and is_mobile and self.is_flying:
             links = links.remove_weak_links(self._plan, now)
+        if links.uplink is not None:
+            self._linked_position = position
+        elif self.is_relay and self.is_flying:
+            reserve_s = self._estimate_reserve_s(position, self._linked_position)
+            if min(sensing_s, state.remaining_s) < reserve_s:
+                links = links.remove_flying_relays()
         must_return = False
         if links.uplink is None and is_mobile:
             reserve_s = self._estimate_reserve_s(position, search.contact_position)

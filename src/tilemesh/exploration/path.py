@@ -14,26 +14,27 @@ from tilemesh.exploration.blocks import (
     get_box_mask,
     get_slot,
 )
-from tilemesh.exploration.reachability import find_nearest_vertex, trace_branch
+from tilemesh.exploration.reachability import find_nearest_vertex
 from tilemesh.exploration.voxel_map import VoxelMap
 from tilemesh.exploration.voxel_search import find_voxel_path
 from tilemesh.kernels import compile_kernel
-from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records
+from tilemesh.model.kernel import Bytes, ChargeOperations, Integers
 from tilemesh.protocol.geometry import Vector
 
 _MIN_CLEARANCE: Final = 0.9
 """Half the side of the cube around the drone that must be free, in voxels."""
-_CRUISE_CLEARANCE: Final = 1.7
+CRUISE_CLEARANCE: Final = 1.7
 """The same for the cube that must hold no occupied voxel, except in a narrow passage."""
 _MAX_NARROW_STEPS: Final = 8
 _CORRIDOR_NODE_COUNT: Final = 5
-_SAMPLE_OPERATIONS: Final = 200
+SAMPLE_OPERATIONS: Final = 200
 _CORRIDOR_NODE_OPERATIONS: Final = 64 * 26 * 6
 
 
 class Path:
-    def __init__(self, tree: Records, target: int, charge: ChargeOperations) -> None:
-        self._points = trace_branch(tree, target)
+    def __init__(self, points: Doubles, charge: ChargeOperations) -> None:
+        """`points` lead from the drone to its target, about one block apart."""
+        self._points = points
         self.end: Vector = tuple(self._points[-1].tolist())
         self._charge = charge
 
@@ -41,7 +42,7 @@ class Path:
         """Return the farthest point to fly straight to, or None if a new path is needed."""
         nearest = int(np.square(self._points - voxels.point).sum(axis=1).argmin())
         ahead = self._points[min(nearest + 2, len(self._points) - 1) :]
-        if waypoint := self._find_visible_point(voxels, ahead, _CRUISE_CLEARANCE):
+        if waypoint := self._find_visible_point(voxels, ahead, CRUISE_CLEARANCE):
             return waypoint
         corridor = self._points[max(nearest - 1, 0) : nearest + _CORRIDOR_NODE_COUNT]
         vertices = self._search_corridor(voxels, corridor.astype(np.int64))[:_MAX_NARROW_STEPS]
@@ -55,7 +56,7 @@ class Path:
         self, voxels: VoxelMap, points: Doubles, clearance: float
     ) -> Vector | None:
         index, sample_count = _find_last_visible(voxels.window, voxels.point, points, clearance)
-        self._charge(_SAMPLE_OPERATIONS * sample_count)
+        self._charge(SAMPLE_OPERATIONS * sample_count)
         return tuple(points[index].tolist()) if index >= 0 else None
 
     def _search_corridor(self, voxels: VoxelMap, corridor: Integers) -> Doubles:
@@ -102,25 +103,39 @@ def _is_cube_clear(window: Integers, center: Vector, radius: float, requires_fre
 
 
 @compile_kernel
-def _find_last_visible(
-    window: Integers, start: Vector, points: Doubles, clearance: float
-) -> tuple[int, int]:
-    """Return the index of the last point with a clear segment or -1, and the samples tested.
+def measure_clear_share(
+    window: Integers, start: Vector, end: Vector, clearance: float
+) -> tuple[float, int]:
+    """Return the share of a segment that is clear from `start` on, and the samples tested.
 
     The required clearance grows from the start, so that a drone can move away from an obstacle.
     """
+    dx, dy, dz = end[0] - start[0], end[1] - start[1], end[2] - start[2]
+    length, distance, sample_count = math.sqrt(dx * dx + dy * dy + dz * dz), 0.0, 0
+    while distance < length:
+        ahead = min(distance + (0.4 if distance < 6 else 1.0), length)
+        share, radius = ahead / length, min(0.6 + 0.4 * ahead, clearance)
+        center = start[0] + share * dx, start[1] + share * dy, start[2] + share * dz
+        sample_count += 1
+        if not (
+            _is_cube_clear(window, center, min(radius, _MIN_CLEARANCE), True)
+            and _is_cube_clear(window, center, radius, False)
+        ):
+            return distance / length, sample_count
+        distance = ahead
+    return 1.0, sample_count
+
+
+@compile_kernel
+def _find_last_visible(
+    window: Integers, start: Vector, points: Doubles, clearance: float
+) -> tuple[int, int]:
+    """Return the index of the last point with a clear segment or -1, and the samples tested."""
     sample_count = 0
     for index in range(len(points) - 1, -1, -1):
-        dx, dy = points[index, 0] - start[0], points[index, 1] - start[1]
-        dz = points[index, 2] - start[2]
-        length, distance, is_clear = math.sqrt(dx * dx + dy * dy + dz * dz), 0.0, True
-        while is_clear and distance < length:
-            distance = min(distance + (0.4 if distance < 6 else 1.0), length)
-            share, radius = distance / length, min(0.6 + 0.4 * distance, clearance)
-            center = start[0] + share * dx, start[1] + share * dy, start[2] + share * dz
-            is_clear = _is_cube_clear(window, center, min(radius, _MIN_CLEARANCE), True)
-            is_clear = is_clear and _is_cube_clear(window, center, radius, False)
-            sample_count += 1
-        if is_clear:
+        end = points[index, 0], points[index, 1], points[index, 2]
+        share, count = measure_clear_share(window, start, end, clearance)
+        sample_count += count
+        if share == 1:
             return index, sample_count
     return -1, sample_count

@@ -19,6 +19,7 @@ from tilemesh.exploration.path import Path
 from tilemesh.exploration.reachability import (
     NODE_OPERATIONS,
     build_tree,
+    trace_branch,
 )
 from tilemesh.exploration.sector_summary import summarize_sectors
 from tilemesh.exploration.sector_table import SectorTable
@@ -313,7 +314,9 @@ class Pilot:
         self.has_seen_more = not np.array_equal(seen_octants, flags.astype(np.uint8))
         del seen_octants
         self._is_in_transit = self.is_changing_floor = False
-        self.passages.heading_rad = None
-        self._path = Path(tree, select_target(now, tree), self._charge)
+        self.passages.heading_rad = self.passages.line = None
+        points = trace_branch(tree, select_target(now, tree))
+        line = self.passages.line
+        self._path = Path(points if line is None else line, self._charge)
         self._plan_s = now + (_TRANSIT_PLAN_INTERVAL_S if self._is_in_transit else _PLAN_INTERVAL_S)
         return self._path.find_waypoint(voxels)

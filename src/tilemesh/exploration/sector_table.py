@@ -101,7 +101,7 @@ class SectorTable:
         self.passages = PassageTable(grid, charge)
         self.swaths = Swaths(grid)
         self.is_open_sided = False
-        """Whether this node has found the building so open that it ignores the outdoor zones."""
+        """Whether a drone has found the building so open that the outdoor zones are ignored."""
         self.cells: CellMap | None = None
         """Exists from `start_cells` on, so that it costs no memory and no gossip in a garage."""
         self.may_have_cells, self._plan = has_memory_for_cells(plan), plan
@@ -149,6 +149,13 @@ class SectorTable:
         """Whether walls make sectors too coarse: those of rooms, or those around an interior."""
         self._charge(5 * len(self.flags))
         return self.is_open_sided or has_rooms(self.flags) or bool((self.flags & OUTDOOR).any())
+
+    @property
+    def has_open_floors(self) -> bool:
+        """Whether nothing is known that keeps scouts from sweeping in straight lines."""
+        self._charge(5 * len(self.flags))
+        has_outdoors = not self.is_open_sided and (self.flags & OUTDOOR).any()
+        return not (self.cells or has_outdoors or has_rooms(self.flags))
 
     def start_cells(self) -> CellMap | None:
         """Return `cells`, which is created now unless the box is too large."""

@@ -170,7 +170,7 @@ class Survey:
     def _select_sweep_target(self, pilot: Pilot, now: float, tree: Records, step_s: float) -> int:
         """On open floors, return a node of the first pass while it lasts, and otherwise -1."""
         table, goal = self._table, self.goal
-        if len(table.reopened_sectors) or table.cells or table.needs_cells or not pilot.is_mapping:
+        if len(table.reopened_sectors) or not (pilot.is_mapping and table.has_open_floors):
             return -1
         if self.is_deploying and goal is not None:
             if self._grid.get_layer(goal) != self._grid.get_layer(pilot.sector):

@@ -21,6 +21,7 @@ from tilemesh.exploration.blocks import (
     count_bits,
     get_bit,
     get_slot,
+    has_state,
 )
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, ChargeOperations, Floats, Integers
@@ -106,12 +107,23 @@ class VoxelMap:
     def assume_free_surroundings(self, keeps_occupied: bool = False) -> None:
         """Mark as free the drone's own voxels, and the unknown ones between them and its view."""
         center = [round(coordinate) for coordinate in self.point]
+        center[2] = self._select_clear_height(*center)
         for i, j, k in np.ndindex(4, 4, 2):
             x, y, z = center[0] + i - 2, center[1] + j - 2, center[2] + k - 1
             masks, bit = self.window[get_slot(x >> 2, y >> 2, z >> 2)], get_bit(x, y, z)
             if 0 < i < 3 and 0 < j < 3 and not keeps_occupied:
                 masks[OCCUPIED] &= ~bit
             masks[FREE:] |= bit & ~masks[OCCUPIED]
+
+    def _select_clear_height(self, x: int, y: int, z: int) -> int:
+        """Round the drone's height away from a surface that it has seen just below or above."""
+        balance = 0
+        for i, j, k in np.ndindex(8, 8, 4):
+            is_occupied = has_state(self.window, OCCUPIED, x + i - 4, y + j - 4, z + k - 2)
+            balance += is_occupied * (1 if k < 2 else -1)
+        if not balance:
+            return z
+        return math.ceil(self.point[2]) if balance > 0 else math.floor(self.point[2])
 
     def forget_distant_voxels(self) -> None:
         """Make all blocks unknown except those next to the drone."""

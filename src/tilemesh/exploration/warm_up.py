@@ -74,6 +74,7 @@ def load_exploration_kernels() -> None:
     cells.merge_update(0.0, cells.create_request(0.0, 0, cells.list_claimants(0.0))[0])
     survey = FrontierSurvey(2, plan, table, random.Random(0), ignore_operations)
     is_finished(0)
+    pilot.voxels.assume_free_surroundings()
     has_rooms(flags)
     grid.list_sectors(plan.entrance, plan.entrance)
     pose = np.array(plan.entrance), np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])

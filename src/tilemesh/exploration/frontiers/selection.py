@@ -128,7 +128,8 @@ class Selection(NamedTuple):
     cover: int
     max_value: float
     max_covered_value: float
-    """Of all frontiers, claimed or not."""
+    max_wall_value: float
+    """These three are of all frontiers, claimed or not. The last is of `LOW_WALL`."""
     operation_count: int
 
 
@@ -139,7 +140,7 @@ def select_frontier(
     """Return the viewpoint with the most value per flight. `costs` are from the scout."""
     sky_levels = find_sky_levels(flags, shape, scout.entrance)
     goal, goal_cover, best_score = -1, COVERED, 0.0
-    max_value = max_covered_value = 0.0
+    max_value = max_covered_value = max_wall_value = 0.0
     operation_count = _CELL_OPERATIONS * len(flags)
     min_value = weights.min_value if weights.outdoor_share == 1 else 0.0
     for cell in range(len(flags)):
@@ -168,6 +169,7 @@ def select_frontier(
         if value < weights.min_value_per_cost * costs[viewpoint]:
             continue
         max_value = max(max_value, value)
+        max_wall_value = max(max_wall_value, value * (cover == LOW_WALL))
         if cover == COVERED:
             max_covered_value = max(max_covered_value, value)
             value *= weights.minor_share if value < weights.minor_value else 1.0
@@ -185,7 +187,9 @@ def select_frontier(
             is_last_resort &= chance > _HIDDEN_CHANCE and not visited_count
             if value * factor > best_score and (value >= min_value or is_last_resort):
                 goal, goal_cover, best_score = viewpoint, cover, value * factor
-    return Selection(goal, goal_cover, max_value, max_covered_value, operation_count)
+    return Selection(
+        goal, goal_cover, max_value, max_covered_value, max_wall_value, operation_count
+    )
 
 
 @compile_inner_kernel

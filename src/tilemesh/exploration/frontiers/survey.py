@@ -20,10 +20,10 @@ from tilemesh.exploration.frontiers.cells import (
     VISITED,
     get_cell_center,
 )
-from tilemesh.exploration.frontiers.cover import COVERED
+from tilemesh.exploration.frontiers.cover import COVERED, LOW_WALL
 from tilemesh.exploration.frontiers.router import CellRouter
 from tilemesh.exploration.frontiers.routes import LEVEL_STEP_COST
-from tilemesh.exploration.frontiers.selection import Scout, Weights, select_frontier
+from tilemesh.exploration.frontiers.selection import Scout, Selection, Weights, select_frontier
 from tilemesh.exploration.pilot import Pilot
 from tilemesh.exploration.sector_table import SectorTable
 from tilemesh.exploration.survey import Survey
@@ -32,7 +32,10 @@ from tilemesh.protocol.mission import MissionPlan
 
 _WEIGHTS: Final = Weights()
 _DOOR_SEARCH_START_M: Final = 8.0
-"""For this flight, a door searcher leaves the covered space at the entrance to the others."""
+"""A door searcher needs this flight to tell whether the building has an outer wall."""
+_DOOR_SEARCH_DELAY_S: Final = 12.0
+"""Without a room to explore, before a search resumes. One may yet open up behind the last door."""
+_MIN_WALL_VALUE: Final = 0.3
 _DOOR_REACH: Final = 30.0
 _DEPLOYMENT_TIMEOUT_FACTOR: Final = 1.2
 _DEPLOYMENT_MARGIN_S: Final = 7.0
@@ -74,7 +77,8 @@ class FrontierSurvey(Survey):
         self._uses_cells = self._is_mapping = False
         self._max_covered_value, self._major_at = _ROOM_VALUE, self._start_s
         self._is_door_searcher = self._is_perimeter or plan.scout_ids.index(node_id) in (1, 15)
-        """Whether it first follows the outer walls, to find other ways in."""
+        """Whether it follows the outer walls, to find other ways in."""
+        self._may_search_doors, self._has_reached_wall = self._is_door_searcher, False
         self._is_perimeter &= not table.may_have_cells
         self._launched_at = plan.get_launch_time_s(node_id)
         self._deployment_s = _DEPLOYMENT_TIMEOUT_FACTOR * self._transit_s + _DEPLOYMENT_MARGIN_S
@@ -165,10 +169,9 @@ class FrontierSurvey(Survey):
         cells, self._idle_s = router.cells, now + _IDLE_INTERVAL_S
         if self._home_cell >= 0 and cells.flags[self._home_cell] & (TOUCHED | SURFACE):
             self._home_cell = -1
-        is_at_start = now < self._launched_at + _DOOR_SEARCH_START_M / self._speed_m_s
         weights = _WEIGHTS._replace(minor_value=_MINOR_VALUE_SHARE * self._max_covered_value)
         if self._is_door_searcher:
-            weights = weights._replace(door_reach=0.0 if is_at_start else _DOOR_REACH)
+            weights = weights._replace(door_reach=_DOOR_REACH * self._has_reached_wall)
         elif self._table.is_open_sided:
             weights = weights._replace(cover=_RUIN_COVER_WEIGHTS)
         elif self._max_covered_value >= _ROOM_VALUE:
@@ -180,23 +183,34 @@ class FrontierSurvey(Survey):
         if selection.max_value < _MAJOR_VALUE:
             self._give_up_near_goal(router, selection.goal)
         self._goal_cell, self.goal = selection.goal, None
-        # Shafts and the outdoors never run out of small frontiers, which some scouts keep to.
-        is_major = self._is_door_searcher and selection.max_value >= _MAJOR_VALUE
-        if is_major or selection.max_covered_value >= _ROOM_VALUE:
+        self._update_door_search(now, router, selection)
+        if self._is_door_searcher or selection.max_covered_value >= _ROOM_VALUE:
             self._major_at = now
         self._has_major_goal = now < self._major_at + _MAJOR_TIMEOUT_S
         self._max_covered_value = selection.max_covered_value
         if selection.max_covered_value < _MAJOR_VALUE:
             self._unblock_cells(cells)
         if selection.goal < 0:
-            self._is_door_searcher &= is_at_start
             return
         self.goal = sectors.get_sector(self._grid, *get_cell_center(cells.shape, selection.goal))
         cost = int(router.costs[selection.goal])
         cells.claim_cell(now, self._node_id, selection.goal, cost * self._voxel_s)
-        is_at_entrance = router.costs[cells.entrance] < _DOOR_REACH
-        if selection.cover == COVERED and cost <= _ARRIVAL_COST and not is_at_entrance:
-            self._is_door_searcher = False
+
+    def _update_door_search(self, now: float, router: CellRouter, selection: Selection) -> None:
+        """A search ends in the rooms behind a door, and resumes once no room is left to explore."""
+        has_wall = selection.max_wall_value >= _MIN_WALL_VALUE
+        has_room = now < self._major_at + _DOOR_SEARCH_DELAY_S
+        if not self._is_door_searcher:
+            self._is_door_searcher = self._may_search_doors and has_wall and not has_room
+            self._has_reached_wall = False
+            return
+        cost = router.costs[selection.goal] if selection.goal >= 0 else math.inf
+        if router.costs[router.cells.entrance] >= _DOOR_REACH:
+            self._has_reached_wall |= bool(selection.cover == LOW_WALL and cost <= _SIGHT_COST)
+            if self._has_reached_wall and selection.cover == COVERED and cost <= _ARRIVAL_COST:
+                self._is_door_searcher = False
+        is_at_start = now < self._launched_at + _DOOR_SEARCH_START_M / self._speed_m_s
+        self._is_door_searcher &= has_wall or is_at_start
 
     def _give_up_near_goal(self, router: CellRouter, new_goal: int) -> None:
         """Mark a goal that proves useless from nearby, or it would attract scouts from afar."""

@@ -20,9 +20,9 @@ PASSAGE: Final = np.dtype(
     [
         ("start", np.int16, 3),
         ("stop", np.int16, 3),
+        ("gate", np.int8, 2),  # From the middle of the box; 0, 0 if it needs none.
         ("slab", np.uint8),
         ("is_blocked", np.bool_),  # A drone has seen an obstacle in the box.
-        ("is_avoided", np.bool_),  # Not shared: this drone has found no way to the box.
         ("is_marked", np.bool_),  # Not shared: it may be free in this drone's voxel map.
         ("found_at", np.float32),
         ("heard_at", np.float32),  # Its last broadcast in range; -inf if it has changed since.
@@ -30,13 +30,18 @@ PASSAGE: Final = np.dtype(
     align=True,
 )
 _CODED_PASSAGE: Final = np.dtype(
-    [("start", "<i2", 3), ("size", "u1", 3), ("state", "u1")]  # The age in s, and `_BLOCKED`.
+    [
+        ("start", "<i2", 3),
+        ("size", "u1", 3),
+        ("gate", "i1", 2),
+        ("state", "u1"),  # The age in s, and `_BLOCKED`.
+    ]
 )
 CODED_PASSAGE_BYTES: Final = _CODED_PASSAGE.itemsize
 _BLOCKED: Final = 0x80
 _CAPACITY: Final = 256
 MAX_TABLE_BYTES: Final = _CAPACITY * PASSAGE.itemsize
-_COVERED_SHARE: Final = 0.25
+_COVERED_SHARE: Final = 0.45
 """A box is new unless one known box holds this share of its volume."""
 _REPLACED_SHARE: Final = 0.7
 """A new box replaces the known ones of which it holds this share."""
@@ -77,6 +82,7 @@ class PassageTable:
         slabs = np.searchsorted(self.slab_heights, start[:, 2], side="right")
         passages = np.zeros(len(coded), PASSAGE)
         passages["start"], passages["stop"], passages["slab"] = start, stop, slabs
+        passages["gate"] = coded["gate"]
         passages["is_blocked"] = passages["is_marked"] = coded["state"] & _BLOCKED
         passages["found_at"], passages["heard_at"] = now - coded["state"] % _BLOCKED, heard_at
         is_valid: Mask = np.searchsorted(self.slab_heights, stop[:, 2]) > slabs
@@ -87,6 +93,7 @@ class PassageTable:
 def encode_passages(now: float, passages: Records) -> bytes:
     coded = np.zeros(len(passages), _CODED_PASSAGE)
     coded["start"], coded["size"] = passages["start"], passages["stop"] - passages["start"]
+    coded["gate"] = passages["gate"]
     ages_s = np.ceil(now - passages["found_at"]).clip(0, _BLOCKED - 1)
     coded["state"] = ages_s + _BLOCKED * passages["is_blocked"]
     return coded.tobytes()

@@ -11,6 +11,7 @@ import numpy as np
 
 from tilemesh.exploration.arrays import Index, Mask
 from tilemesh.exploration.blocks import (
+    CROSSED,
     FREE,
     OCCUPIED,
     OUTDOORS,
@@ -21,6 +22,7 @@ from tilemesh.exploration.blocks import (
     get_slot,
     has_state,
 )
+from tilemesh.exploration.passages.gates import needs_gate, set_gate
 from tilemesh.exploration.passages.table import PASSAGE
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.kernel import Bytes, Integers, Record, Records
@@ -34,8 +36,15 @@ _MAX_RUN: Final = 14
 _MIN_RUNS: Final = (9, 3)
 """Each is tried, since a wide box is seldom seen at its full height."""
 _BOXES_PER_RUN: Final = 2
-_MIN_SIDE: Final = 5
+_MIN_SIDE: Final = 4
+_SMALL_OPENING_RADIUS: Final = 8
+_MIN_EXIT_HEIGHT: Final = 6
+"""From a lower box in a small opening, a follower's camera shows it no way onto the floor."""
 _BOX_SPACING: Final = 6
+_MAX_HINT_COUNT: Final = 3
+_MIN_HINT_RUN: Final = 5
+"""The free voxels before the slab. Fewer are left above a slab that hangs down."""
+_MIN_HINT_SIDE: Final = 3
 _BLOCKED_MARGIN: Final = 8
 _MIN_OBSTACLE_VOXELS: Final = 4
 """Fewer occupied voxels can be outliers. They stay occupied, but do not block the whole box."""
@@ -65,15 +74,30 @@ def _find_large_rectangle(mask: Mask) -> tuple[int, int, int, int]:
 
 
 @compile_kernel
-def _count_free_run(window: Integers, labels: Bytes, x: int, y: int, z: int, step: int) -> int:
-    """Count the voxels from `z` on that are free, indoors and not beside a thin object."""
+def _count_run(
+    window: Integers, labels: Bytes, state: int, x: int, y: int, z: int, step: int
+) -> int:
+    """Count the indoor voxels from `z` on that have `state` and are not beside a thin object."""
     for count in range(_MAX_RUN):
         height = z + step * count
-        if not has_state(window, FREE, x, y, height):
+        if not has_state(window, state, x, y, height):
             return count
         if labels[get_slot(x >> 2, y >> 2, height >> 2)] & (OUTDOORS | THIN):
             return count
     return _MAX_RUN
+
+
+@compile_kernel
+def _is_opening_small(window: Integers, x: int, y: int, z: int) -> bool:
+    """Return whether the slab at `z` is seen close by on all four sides of (x, y)."""
+    for dx, dy in ((1, 0), (-1, 0), (0, 1), (0, -1)):
+        has_rim = False
+        for step in range(1, _SMALL_OPENING_RADIUS + 1):
+            for height in range(z - 1, z + 1):
+                has_rim |= has_state(window, OCCUPIED, x + step * dx, y + step * dy, height)
+        if not has_rim:
+            return False
+    return True
 
 
 @compile_kernel
@@ -86,9 +110,9 @@ def find_passages(
     below, above = np.zeros((size, size), np.uint8), np.zeros((size, size), np.uint8)
     for i in range(max(-x, 0), min(extent[0] - x, size)):
         for j in range(max(-y, 0), min(extent[1] - y, size)):
-            above[i, j] = _count_free_run(window, labels, x + i, y + j, z, 1)
+            above[i, j] = _count_run(window, labels, FREE, x + i, y + j, z, 1)
             if above[i, j]:
-                below[i, j] = _count_free_run(window, labels, x + i, y + j, z - 1, -1)
+                below[i, j] = _count_run(window, labels, FREE, x + i, y + j, z - 1, -1)
     passages, count = np.zeros(len(_MIN_RUNS) * _BOXES_PER_RUN, PASSAGE), 0
     for run in _MIN_RUNS:
         mask = (above > run) & (below >= run)
@@ -100,10 +124,42 @@ def find_passages(
             start[0], stop[0] = x + x0 + margin, x + x1 - 1 - margin
             start[1], stop[1] = y + y0 + margin, y + y1 - 1 - margin
             start[2], stop[2] = z - below[x0:x1, y0:y1].min(), z + above[x0:x1, y0:y1].min() - 1
-            count += 1
+            i, j = x + (x0 + x1) // 2, y + (y0 + y1) // 2
+            if stop[2] >= z + _MIN_EXIT_HEIGHT or not _is_opening_small(window, i, j, z):
+                count += set_gate(window, passages[count], z)
             x0, y0 = max(x0 - _BOX_SPACING, 0), max(y0 - _BOX_SPACING, 0)
             mask[x0 : x1 + _BOX_SPACING, y0 : y1 + _BOX_SPACING] = False
     return passages[:count]
+
+
+@compile_kernel
+def find_hints(
+    window: Integers, labels: Bytes, point: Vector, extent: Index, z: int, direction: int
+) -> Records:
+    """Return flat boxes near `point` in which the slab at `z` is missing.
+
+    The camera shows that from about 1 m farther away than it shows the space beyond the slab.
+    One that needs a gate is left out, since its way may be too narrow.
+    """
+    size = 2 * _SEARCH_RADIUS
+    x, y = int(point[0]) - _SEARCH_RADIUS, int(point[1]) - _SEARCH_RADIUS
+    mask = np.zeros((size, size), np.bool_)
+    for i in range(max(-x, 0), min(extent[0] - x, size)):
+        for j in range(max(-y, 0), min(extent[1] - y, size)):
+            run = _count_run(window, labels, CROSSED, x + i, y + j, z, -direction)
+            mask[i, j] = run >= _MIN_HINT_RUN
+    hints, count = np.zeros(_MAX_HINT_COUNT, PASSAGE), 0
+    for _ in range(_MAX_HINT_COUNT):
+        hint = hints[count]
+        x0, y0, x1, y1 = _find_large_rectangle(mask)
+        if min(x1 - x0, y1 - y0) < _MIN_HINT_SIDE:
+            break
+        hint.start[0], hint.start[1], hint.start[2] = x + x0, y + y0, z
+        hint.stop[0], hint.stop[1], hint.stop[2] = x + x1, y + y1, z + 1
+        count += direction < 0 or not needs_gate(window, hint, z)
+        x0, y0 = max(x0 - _BOX_SPACING, 0), max(y0 - _BOX_SPACING, 0)
+        mask[x0 : x1 + _BOX_SPACING, y0 : y1 + _BOX_SPACING] = False
+    return hints[:count]
 
 
 @compile_kernel

@@ -26,6 +26,8 @@ class Passages(Message, frozen=True, tag=160):
     slab_count: Unsigned
     """Of the slabs below the sender."""
     boxes: Payload
+    is_open_sided: bool = False
+    """Whether the sender ignores the outdoor zones, so that its boxes may lie outdoors."""
 
 
 class Swath(Message, frozen=True, tag=161):

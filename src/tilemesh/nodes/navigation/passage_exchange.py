@@ -15,8 +15,8 @@ from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.messages import Passages
 from tilemesh.replication.wire import encode_message
 
-_HEADER_BYTES: Final = 8
-_MIN_INTERVAL_S: Final = 1.7
+_HEADER_BYTES: Final = 9
+_MIN_INTERVAL_S: Final = 0.85
 _REPEAT_INTERVAL_S: Final = 14.0
 _REPEAT_PROBABILITY: Final = 0.15
 """Per poll, so that one drone of a crowd repeats a passage first."""
@@ -29,11 +29,13 @@ _MAX_LOAD: Final = 0.3
 class PassageExchange:
     def __init__(self, context: NodeContext, table: SectorTable) -> None:
         self._context, self._grid, self._table = context, table.grid, table.passages
+        self._sector_table = table
         self._entrance_slab_count = self._count_slabs_below(context.plan.entrance[2])
         self._sent_at = -math.inf
 
     def handle_passages(self, now: float, message: Passages) -> None:
         """A sender farther from the entrance suppresses nothing: the followers may not hear it."""
+        self._sector_table.is_open_sided |= message.is_open_sided
         own_count = self._count_slabs_below(self._context.platform.get_position()[2])
         is_ahead = abs(message.slab_count - self._entrance_slab_count) > abs(
             own_count - self._entrance_slab_count
@@ -64,7 +66,8 @@ class PassageExchange:
         indices = np.flatnonzero(is_due)
         capacity = (mesh.max_broadcast_bytes - _HEADER_BYTES) // CODED_PASSAGE_BYTES
         indices = indices[np.argsort(passages["heard_at"][indices], kind="stable")[:capacity]]
-        message = Passages(slab_count, encode_passages(now, passages[indices]))
+        boxes = encode_passages(now, passages[indices])
+        message = Passages(slab_count, boxes, self._sector_table.is_open_sided)
         if mesh.broadcast(now, encode_message(message), self._context.plan.drone_ids):
             passages["heard_at"][indices] = self._sent_at = now
 
