@@ -137,6 +137,44 @@ def test_a_dead_relay_loses_its_routes_and_messages_for_it_cause_little_traffic(
     assert not any(host.mesh.has_route(1) for host in testbed.hosts.values())
 
 
+def lose_beacons(testbed, is_lost):
+    """`is_lost` takes the sender and the receiver."""
+    inject_frame = testbed.inject_frame
+    testbed.inject_frame = lambda node_id, frame, distance_m: (
+        (frames.is_broadcast(frame) and is_lost(frames.get_sender(frame), node_id))
+        or inject_frame(node_id, frame, distance_m)
+    )
+
+
+def test_routes_to_a_dead_relay_end_although_its_withdrawal_does_not_arrive():
+    testbed = create_tower()
+    testbed.run_for(30)
+    lose_beacons(testbed, lambda sender, receiver: (sender + receiver) % 2)
+    testbed.run_for(10)
+    testbed.crash_node(9)
+    testbed.run_for(45)
+    for _ in range(10):
+        testbed.run_for(3)
+        assert not any(host.mesh.has_route(9) for host in testbed.hosts.values())
+
+
+def test_messages_reach_a_climbing_relay_although_most_beacons_are_lost():
+    plan, generator = create_tower_plan(FLOOR_COUNT, 2), random.Random(1)
+    positions = list_station_positions(plan)
+    x, y, top_m = positions[1]
+    testbed = MeshTestbed(
+        positions, path=lambda _, t: (x, y, min(top_m, 21 + 0.35 * t)), flying_ids=[1], plan=plan
+    )
+    testbed.run_for(15)
+    lose_beacons(testbed, lambda *_: generator.random() < 0.7)
+    testbed.run_for(35)
+    for source in REPLICA_IDS[-30:]:
+        testbed.send(source, 1, b"message", TrafficClass.CONTROL)
+        testbed.run_for(0.5)
+    testbed.run_for(5)
+    assert len({source for _, source, _ in testbed.deliveries[1]}) >= 28
+
+
 def test_the_route_to_the_tablet_survives_the_loss_of_most_beacons():
     testbed, generator = create_tower(), random.Random(1)
     inject_frame = testbed.inject_frame
