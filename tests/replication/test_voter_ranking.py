@@ -28,9 +28,9 @@ def test_distant_witness_that_a_quorum_needs_after_a_loss_is_replaced():
 
 
 @pytest.mark.parametrize("is_landed", [True, False])
-def test_crowded_witness_is_replaced_only_by_a_landed_replica(is_landed):
+def test_crowded_witness_is_replaced_although_no_quorum_gets_nearer(is_landed):
     other, floors = Candidate(9, 2, 3, is_landed), (11, 10, 9, 7, 7, 7, 7, 4)
-    assert (9 in choose_witnesses((2,) * 5, [other], floors)) == is_landed
+    assert 9 in choose_witnesses((2,) * 5, [other], floors)
 
 
 def test_first_holders_of_the_registers_do_not_fly_to_the_far_floors():

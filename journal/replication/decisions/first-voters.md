@@ -80,4 +80,16 @@ Wrong guesses and bugs on the way:
 - The holders of the operator's registers started on the five replicas that launch first, which fly to the top. They were never moved, since a change needs all replies within 5 s. Their polls were 5% of all hops.
   They now start near the entrance.
 
-Witnesses now move only if that spreads the voters further or makes a quorum nearer by a range, at most every 30 s, and only to landed replicas. A member that is still flying to its station is not replaced for 40 s.
+Witnesses now move only if that spreads the voters further or makes a quorum nearer by a range. A member that is still flying to its station is not replaced for 40 s.
+
+For a while, witnesses also moved only every 30 s, and only to landed replicas. At 80 s, two adjacent floors then held half of the voters of 8 of 19 and 7 of 23 started shards, against 4 of 28 before, on other seeds.
+That is the time of the pack's climb, so both limits were taken out again.
+
+## Hard radios
+
+One seed each, on the code of this section.
+
+| `field` | Result |
+|---|---|
+| 50% loss, seed 3202 | Usable at 225 s, explored at 150 s; 68 MB; acknowledgement p99 51 s. Every shard had committed by 138 s, at most 22 s after its first request |
+| One channel, seed 3202, stopped at 164 s | Only 3 of the top 28 shards had committed. Under half of the configurations arrived. The whole building carried 500 hops a second, half of what 16 channels carry at the peak, and under 900 deltas were committed |

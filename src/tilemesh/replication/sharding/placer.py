@@ -27,7 +27,6 @@ from tilemesh.replication.storage.shard_log import ShardLog
 _PLAN_INTERVAL_S: Final = 3.0
 _REPAIR_INTERVAL_S: Final = 0.9
 _MOVE_INTERVAL_S: Final = 12.0
-_WITNESS_MOVE_INTERVAL_S: Final = 30.0
 _LANDING_TIMEOUT_S: Final = 40.0
 _HOLD_DOWN_S: Final = 20.0
 _WITNESS_MOVE_DISTANCE: Final = 1.5
@@ -142,7 +141,7 @@ class Placer:
             self._successor = None if is_arriving else self._find_nearer_leader(relays, candidates)
         may_move &= not is_repairing
         is_placed = self._is_placed()
-        may_move_witnesses = now - self._moved_s >= _WITNESS_MOVE_INTERVAL_S and (
+        may_move_witnesses = now - self._moved_s >= _MOVE_INTERVAL_S and (
             is_placed or self._measure_own_distance() < _WITNESS_MOVE_DISTANCE
         )
         situation = Situation(

@@ -184,8 +184,8 @@ def _rank_witness(
         count_host_excess(plan, (voter.node_id for voter in chosen), candidate.node_id),
         candidate.has_failed,
         is_new and not situation.may_move_witnesses,
-        is_new and not candidate.is_landed,
         exceeds_floor_quota((voter.floor for voter in chosen), candidate.floor),
+        is_new and not candidate.is_landed,
         candidate.node_id in plan.tablet_ids,
         candidate.cost + _WITNESS_MOVE_COST * is_new + compute_copy_cost(candidate),
     )
