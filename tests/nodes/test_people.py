@@ -7,8 +7,10 @@ from unittest.mock import Mock
 
 import numpy as np
 import pytest
+from scipy.spatial.distance import cdist
 
 from testbed.findings import ROOM_GRID, THERMAL_OVERRIDES, create_report, render_room
+from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS
 from tilemesh.model.findings.reports import decode_findings, read_findings
 from tilemesh.nodes.alert_messages import AlertReceipt, PersonAlert
 from tilemesh.nodes.appearance_permit import PermitIssuer
@@ -184,15 +186,18 @@ def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swa
 def test_picture_of_a_person_arrives_before_other_colour(start_swarm, monkeypatch):
     monkeypatch.setattr(PermitIssuer, "check_permit", lambda self, now: False)
     swarm = start_swarm(*THERMAL_OVERRIDES, "building.width_m=20")
-    swarm.run_for(40)
-    block_counts = {
-        row.tile: np.count_nonzero(view.appearance.copy_blocks()["weights"][:, 0])
-        for row in swarm.read_tablet_views()
-        if (view := swarm.model.decode_view(row.data, row.quality)).appearance
-    }
-    tiles = {swarm.plan.grid.find_nearest_tile(c.position) for c in list_candidates(swarm)}
-    others = [block_counts.get(n, 0) for n in range(swarm.plan.grid.tile_count) if n not in tiles]
-    assert min(block_counts.get(tile, 0) for tile in tiles) > 2 * np.median(others) + 10
+    swarm.run_for(55)
+    grid, points = swarm.plan.grid, []
+    for row in {row.tile: row for row in swarm.read_tablet_views()}.values():
+        if appearance := swarm.model.decode_view(row.data, row.quality).appearance:
+            blocks = appearance.copy_blocks()
+            cells = CELL_POSITIONS[blocks["site"][blocks["weights"][:, 0] > 0] % CELL_COUNT]
+            points += list(grid.get_tile_origin(row.tile) + (cells + 0.5) * grid.cell_m)
+    distances_m = cdist([candidate.position for candidate in list_candidates(swarm)], points)
+    counts = (distances_m < 0.8).sum(axis=1)
+    assert len(counts) >= FIGURE_COUNT
+    assert np.median(counts) >= 6, counts  # The floor has 8 cells within that radius.
+    assert len(points) < 600  # The decks and ceilings alone have 3,800.
 
 
 @pytest.mark.parametrize(("shift_count", "report_count"), [(0, 1), (1, 0)])

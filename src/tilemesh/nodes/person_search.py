@@ -44,7 +44,7 @@ class PersonSearch:
         self._first_serial = context.platform.boot_id // 2
         """That of `_reports[0]`. No receipt for an earlier boot matches it."""
         self._deliveries: dict[int, _Delivery] = {}
-        self._shift_count = self._fixed_bytes = 0
+        self._shift_count = self._fixed_bytes = self._task_id = 0
         self.deadline_s = math.inf
 
     @property
@@ -70,6 +70,12 @@ class PersonSearch:
         if self._detector.has_unjudged_tracks:
             self.deadline_s = min(self.deadline_s, now + _TICK_S)
         return searched_cells if self._is_verified else {}
+
+    def record_task(self, task_id: int) -> None:
+        """The operator has sent this drone to look. The tablet repeats a task until it ends."""
+        if task_id != self._task_id:
+            self._task_id = task_id
+            self._detector.forget_reports()
 
     def handle_receipt(self, tablet_id: int, receipt: AlertReceipt) -> None:
         delivery, end = self._deliveries.get(tablet_id), self._first_serial + len(self._reports)

@@ -21,6 +21,7 @@ from tilemesh.model.appearance.codec import AppearanceCodec, AppearanceContext
 from tilemesh.model.appearance.layout import LEVEL_STARTS
 from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.codec.sections import Section, join_sections
+from tilemesh.model.field.cell_sets import CellSet
 from tilemesh.model.field.layout import SITE_COUNT
 from tilemesh.model.field.site_codes import DELTA_KIND, SiteCodes
 from tilemesh.model.field.views import TileView
@@ -58,13 +59,18 @@ class AppearanceModel:
         return AppearanceStore(self._layers, step, estimate_surface, self._charge_operations)
 
     def create_delta(
-        self, features: Records, step: int, base: TileView, includes_bulk: bool = True
+        self,
+        features: Records,
+        step: int,
+        base: TileView,
+        includes_bulk: bool = True,
+        picture_cells: CellSet = 0,
     ) -> AppearanceDelta:
         """Select and code the trained `features` that improve on the evidence view `base`."""
         blocks = align_blocks(features, list_blocks(base.codes))
-        evidence, is_marking = _load_evidence(base), selection.find_markings(blocks)
+        evidence, is_marking = _load_evidence(base), selection.find_markings(blocks, picture_cells)
         has_site = align_blocks(blocks, create_blocks(features["site"]))["weights"][:, 0] > 0
-        unmapped_markings = features[selection.find_markings(features) & ~has_site]
+        unmapped_markings = features[selection.find_markings(features, picture_cells) & ~has_site]
         quantize_blocks(blocks, step, True)
         profits = selection.estimate_profits(blocks, evidence, step)
         self._charge_operations(9 * BLOCK_OPERATIONS * len(blocks) + 24 * SITE_COUNT)

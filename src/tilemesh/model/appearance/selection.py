@@ -20,6 +20,8 @@ from tilemesh.model.appearance.layout import (
     TEXEL_COUNT,
     find_adjacent_blocks,
 )
+from tilemesh.model.field.cell_sets import CellSet, convert_to_mask
+from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.kernel import Bytes, Floats, Records, as_int
 
 WRITE_BITS: Final = 800
@@ -62,11 +64,19 @@ def _measure_luma_variances(blocks: Records) -> Floats:
     return variances
 
 
-def find_markings(blocks: Records) -> NDArray[np.bool_]:
-    """Return the blocks of high luma contrast, and their neighbours that have some."""
+def find_picture_blocks(blocks: Records, picture_cells: CellSet) -> NDArray[np.bool_]:
+    return np.asarray(convert_to_mask(picture_cells)[blocks["site"] % CELL_COUNT])
+
+
+def find_markings(blocks: Records, picture_cells: CellSet = 0) -> NDArray[np.bool_]:
+    """Return the blocks of high luma contrast, and their neighbours that have some.
+
+    Those in `picture_cells`, around a reported person, count whatever their contrast.
+    """
     variances = _measure_luma_variances(blocks)
     is_near = dilate_mask(blocks, variances >= _MARKING_CONTRAST**2)
-    return np.asarray(is_near & (variances >= _MIN_CONTRAST**2))
+    is_marking = is_near & (variances >= _MIN_CONTRAST**2)
+    return np.asarray(is_marking | find_picture_blocks(blocks, picture_cells))
 
 
 @compile_kernel

@@ -5,11 +5,12 @@ When memory runs short, tiles are reduced to their markings, which nobody else m
 """
 
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Final, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from tilemesh.model.appearance import selection, texels, training, voxels
 from tilemesh.model.appearance.blocks import (
@@ -19,8 +20,9 @@ from tilemesh.model.appearance.blocks import (
     MAX_BLOCKS,
     join_blocks,
 )
+from tilemesh.model.field.cell_sets import CellSet
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS, SITE_COUNT
-from tilemesh.model.kernel import ChargeOperations, Records, Shorts
+from tilemesh.model.kernel import ChargeOperations, Floats, Records, Shorts
 from tilemesh.model.sampling.packing import pack_records, unpack_records
 from tilemesh.protocol.geometry import Vector
 
@@ -42,6 +44,7 @@ than the mean of several fits. Out of sight they wait `_UNSEEN_SHARE` of that.""
 _URGENT_VOXEL_AGE_S: Final = 3.0
 _MAX_MARKING_BYTES: Final = 60_000
 """More would displace the frames that find holes, on a site where all surface has high contrast."""
+_MAX_PICTURE_TILE_COUNT: Final = 12
 _ENTRY_BYTES: Final = 300
 _NO_BLOCKS: Final = np.empty(0, BLOCK_DTYPE)
 
@@ -88,12 +91,12 @@ class AppearanceStore:
         self._start_s = math.inf
         self._budget_bytes = _MAX_VOXEL_BYTES - _HEADROOM_BYTES
         self.trained_tiles: dict[int, TrainedTile] = {}
-        self.kept_tiles: Container[int] = ()
-        """Their bulk lasts as long as markings do."""
+        self._picture_cells: dict[int, CellSet] = {}
+        """By tile, those around the latest reported people. Their blocks count as markings."""
 
     @property
     def nbytes(self) -> int:
-        return self._sample_bytes + self._feature_bytes
+        return self._sample_bytes + self._feature_bytes + _ENTRY_BYTES * len(self._picture_cells)
 
     @property
     def has_samples(self) -> bool:
@@ -127,6 +130,15 @@ class AppearanceStore:
             if not self._reduce_samples():
                 self._pop_batch(0)
 
+    def get_picture_cells(self, tile: int) -> CellSet:
+        return self._picture_cells.get(tile, 0)
+
+    def add_picture_cells(self, tile: int, cells: CellSet) -> None:
+        self._picture_cells[tile] = self._picture_cells.pop(tile, 0) | cells
+        if len(self._picture_cells) > _MAX_PICTURE_TILE_COUNT:
+            del self._picture_cells[next(iter(self._picture_cells))]
+        self.add_features(tile, _NO_BLOCKS)
+
     def has_due_samples(self, now: float, is_urgent: Callable[[int], bool]) -> bool:
         return bool(self._batches) or self._find_due_tile(now, is_urgent) is not None
 
@@ -139,7 +151,7 @@ class AppearanceStore:
             blocks, operation_count = training.train_blocks(self._layers, batch, self._step)
             self._charge_operations(operation_count)
             self.add_features(
-                tile, blocks, 0 if selection.find_markings(blocks).any() else math.inf
+                tile, blocks, 0 if self._find_markings(tile, blocks).any() else math.inf
             )
         elif (due_tile := self._find_due_tile(now, is_urgent)) is not None:
             self._queue_batches(due_tile, has_bulk=True)
@@ -165,7 +177,7 @@ class AppearanceStore:
         blocks = blocks.take(np.sort((-profits).argsort()[:kept_count]))
         if len(blocks):
             data = pack_records(_NO_BLOCKS, blocks, self._charge_operations)
-            is_marking = selection.find_markings(blocks)
+            is_marking = self._find_markings(tile, blocks)
             self.trained_tiles[tile] = TrainedTile(
                 data,
                 selection.measure_coverage(blocks),
@@ -181,7 +193,7 @@ class AppearanceStore:
         """Keep only the unsent markings among the trained blocks of `tile`."""
         marking_version, blocks = self.trained_tiles[tile].marking_version, self.take_features(tile)
         if marking_version < math.inf:
-            self.add_features(tile, blocks[selection.find_markings(blocks)], marking_version)
+            self.add_features(tile, blocks[self._find_markings(tile, blocks)], marking_version)
 
     def release_bulk(self) -> bool:
         """Reduce one tile of the larger part; return False if only a few markings are left."""
@@ -195,6 +207,15 @@ class AppearanceStore:
     def release_memory(self) -> bool:
         """Release bulk, or else one tile's markings; return False if the store is empty."""
         return self.release_bulk() or self._drop_markings()
+
+    def _find_markings(self, tile: int, blocks: Records) -> NDArray[np.bool_]:
+        return selection.find_markings(blocks, self.get_picture_cells(tile))
+
+    def _find_marking_candidates(
+        self, tile: int, blocks: Records, variances: Floats
+    ) -> NDArray[np.bool_]:
+        is_picture = selection.find_picture_blocks(blocks, self.get_picture_cells(tile))
+        return selection.find_marking_candidates(variances) | is_picture
 
     def _find_due_tile(self, now: float, is_urgent: Callable[[int], bool]) -> int | None:
         for tile, buffer in self._buffers.items():
@@ -223,7 +244,7 @@ class AppearanceStore:
         confidences, variances = texels.measure_blocks(blocks)
         is_useful = selection.find_textured_blocks(variances, CONFIDENCE_WEIGHTS[confidences, 0])
         if not has_bulk:
-            is_useful &= selection.find_marking_candidates(variances)
+            is_useful &= self._find_marking_candidates(tile, blocks, variances)
         is_useful &= confidences >= _MIN_CONFIDENCE
         blocks = blocks.compress(selection.dilate_mask(blocks, is_useful))
         directions, cells = np.divmod(blocks["site"], CELL_COUNT)
@@ -251,18 +272,16 @@ class AppearanceStore:
     def _reduce_samples(self) -> bool:
         """Keep only the markings of one buffer or batch; return False if none has bulk."""
         indices = [index for index, batch in enumerate(self._batches) if batch.has_bulk]
-        indices = [index for index in indices if self._batches[index].tile not in self.kept_tiles]
         if not (self._buffers or indices):
             return False
         budget_bytes = min(self._budget_bytes, self._sample_bytes - _HEADROOM_BYTES)
         self._budget_bytes = max(_MIN_BUDGET_BYTES, budget_bytes)
         if self._buffers:
-            tile = next(iter(self._buffers))
-            self._queue_batches(tile, has_bulk=tile in self.kept_tiles)
+            self._queue_batches(next(iter(self._buffers)), has_bulk=False)
             return True
         tile, blocks, _ = self._pop_batch(indices[-1])
         self._charge_operations(len(blocks) * (texels.MEASURE_OPERATIONS + BLOCK_OPERATIONS))
-        is_candidate = selection.find_marking_candidates(texels.measure_blocks(blocks)[1])
+        is_candidate = self._find_marking_candidates(tile, blocks, texels.measure_blocks(blocks)[1])
         if len(blocks := blocks.compress(selection.dilate_mask(blocks, is_candidate))):
             self._push_batch(_Batch(tile, blocks, has_bulk=False))
         return True
@@ -270,7 +289,6 @@ class AppearanceStore:
     def _reduce_features(self) -> bool:
         """Keep only the unsent markings of the least seen tile; return False if none has bulk."""
         coverages = {t: item.coverage for t, item in self.trained_tiles.items() if item.has_bulk}
-        coverages = {t: coverage for t, coverage in coverages.items() if t not in self.kept_tiles}
         if not coverages:
             return False
         self.drop_bulk(min(coverages, key=coverages.__getitem__))

@@ -35,6 +35,7 @@ _TRACK_OPERATIONS: Final = 20_000
 _MAX_DETECTION_COUNT: Final = 8
 _DETECTION_DEPTH_QUANTILE: Final = 0.3
 """A box has background too, which is farther."""
+_PICTURE_RADIUS_M: Final = 1.1
 _MAX_SEARCH_PIXEL_M2: Final = 0.1
 """A third of a body fills over two such pixels."""
 _MIN_SEARCH_UPWARD_SHARE: Final = 0.7
@@ -67,6 +68,12 @@ class PersonDetector:
     def clear_tracks(self) -> None:
         self._entries = []
 
+    def forget_reports(self) -> None:
+        """Report each person again who comes into view, as the answer to a request for a look."""
+        self._entries = [entry for entry in self._entries if entry.unjudged_at < math.inf]
+        for entry in self._entries:
+            entry.reported_pixel_count = 0.0
+
     def add_frame(self, now: float, frame: SensorFrame) -> dict[int, CellSet]:
         """Return the searched cells by tile. `frame` has a thermal image, detections or both."""
         self._charge_operations(pixels.OPERATIONS)
@@ -86,7 +93,7 @@ class PersonDetector:
             if position := _locate_detection(frame, detection):
                 self._select_track(now, position).add_detection(now, position, detection.confidence)
         self._charge_operations(_SEARCH_OPERATIONS)
-        return self._list_cells(geometry.points[is_searched])
+        return _list_cells(self._grid, geometry.points[is_searched])
 
     def pop_reports(self, now: float, radius_m: float) -> Iterator[PersonReport]:
         """Judge the tracks that are due. `radius_m` is the error of the drone's pose."""
@@ -127,17 +134,23 @@ class PersonDetector:
             observed_s, self._drone, (x, y, z), radius_cm, percent, frame_count, peak_c, area_dm2
         )
 
-    def _list_cells(self, points: NDArray[np.float64]) -> dict[int, CellSet]:
-        grid = self._grid
-        indices = ((points - grid.origin) // grid.cell_m).astype(np.int64)
-        is_inside = ((indices >= 0) & (indices < np.multiply(grid.shape, TILE_CELLS))).all(axis=1)
-        tile_indices, cell_indices = np.divmod(indices[is_inside], TILE_CELLS)
-        tiles = np.ravel_multi_index(tuple(tile_indices.T), grid.shape, order="F")
-        keys = np.unique(
-            CELL_COUNT * tiles + np.ravel_multi_index(tuple(cell_indices.T), TILE_CELLS)
-        )
-        tiles, cells = np.divmod(keys, CELL_COUNT)
-        return {tile: create_cell_set(cells[tiles == tile]) for tile in set(tiles.tolist())}
+
+def list_picture_cells(grid: TileGrid, position: Vector) -> dict[int, CellSet]:
+    """Return by tile the cells whose colours show a person at `position`."""
+    offsets = (np.argwhere(np.ones((9, 9, 9))) / 4 - 1) * _PICTURE_RADIUS_M
+    return _list_cells(
+        grid, position + offsets[np.linalg.norm(offsets, axis=1) <= _PICTURE_RADIUS_M]
+    )
+
+
+def _list_cells(grid: TileGrid, points: NDArray[np.float64]) -> dict[int, CellSet]:
+    indices = ((points - grid.origin) // grid.cell_m).astype(np.int64)
+    is_inside = ((indices >= 0) & (indices < np.multiply(grid.shape, TILE_CELLS))).all(axis=1)
+    tile_indices, cell_indices = np.divmod(indices[is_inside], TILE_CELLS)
+    tiles = np.ravel_multi_index(tuple(tile_indices.T), grid.shape, order="F")
+    keys = np.unique(CELL_COUNT * tiles + np.ravel_multi_index(tuple(cell_indices.T), TILE_CELLS))
+    tiles, cells = np.divmod(keys, CELL_COUNT)
+    return {tile: create_cell_set(cells[tiles == tile]) for tile in set(tiles.tolist())}
 
 
 def _locate_detection(frame: SensorFrame, detection: Detection) -> Vector | None:

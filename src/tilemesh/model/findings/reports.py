@@ -3,7 +3,6 @@
 A report is immutable and is its own identity, so merging one twice changes nothing.
 """
 
-import itertools
 import math
 from collections.abc import Iterable, Sequence
 from typing import Annotated, Final, NamedTuple
@@ -16,7 +15,7 @@ from tilemesh.model.errors import MalformedDataError
 from tilemesh.model.field.cell_sets import CellMask, CellSet, convert_to_mask, create_cell_set
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.kernel import Integers
-from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
+from tilemesh.protocol.geometry import TILE_CELLS, Vector
 from tilemesh.protocol.messages import Unsigned
 
 MAX_TILE_REPORT_COUNT: Final = 12
@@ -25,7 +24,6 @@ EMPTY_SECTION: Final = msgspec.msgpack.encode(None)
 MERGE_OPERATIONS: Final = 30_000
 PERSON_RADIUS_M: Final = 1.5
 """Two views of one body, such as of its head and of its feet, can be this far apart."""
-_BODY_RADIUS_M: Final = 0.7
 _PERSON_HEIGHT_M: Final = 1.2
 _MAX_PERSON_REPORT_COUNT: Final = 3
 """In a tile: the first report of a person, the latest, and the most confident."""
@@ -66,13 +64,6 @@ def measure_separation(first: Vector, second: Vector) -> float:
     """Return the horizontal distance; infinite if the heights cannot be those of one person."""
     is_level = abs(first[2] - second[2]) <= _PERSON_HEIGHT_M
     return math.dist(first[:2], second[:2]) if is_level else math.inf
-
-
-def list_person_tiles(grid: TileGrid, position: Vector) -> set[int]:
-    """Return the tiles that a picture of a person at `position` needs."""
-    offsets = itertools.product((-_BODY_RADIUS_M, _BODY_RADIUS_M), repeat=2)
-    x, y, z = position
-    return {grid.find_nearest_tile((x + dx, y + dy, z)) for dx, dy in offsets}
 
 
 def select_reports(reports: Iterable[PersonReport], max_count: int) -> list[PersonReport]:

@@ -12,6 +12,7 @@ from typing import Any, Final
 
 from tilemesh.model.field.observation_times import get_observation_time
 from tilemesh.model.field.views import TileView
+from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.congestion_price import compute_local_credit
 from tilemesh.nodes.coverage_messages import NEARLY_COMPLETE_LEVEL, measure_level
 from tilemesh.nodes.feed_messages import (
@@ -47,6 +48,7 @@ _NEXT_BATCH_S: Final = 0.02
 """The radio is served between two batches."""
 _MARKING_GAIN_M2: Final = 4.0
 """A sign or a person travels like this much new surface."""
+_MIN_PICTURE_GAIN: Final = 0.5
 _DRAIN_REPORT_COUNT: Final = 3
 """A tablet learns of a lost batch from one of this many statuses."""
 _ABSENT_TABLET_S: Final = 60.0
@@ -333,10 +335,15 @@ class Feed:
         gain_m2 = model.measure_gain(view, reference)
         if state.appearance and quality != Quality.FULL:
             view = model.build_view(state, Quality.FULL)
-        if view.appearance and model.appearance.has_new_markings(view, reference):
+        color_gain = model.appearance.measure_gain(view, reference)
+        # Until the permit, the only colours of low contrast that a search writes are of people.
+        is_picture = (
+            view.findings and color_gain >= _MIN_PICTURE_GAIN and not has_permit(self._context)
+        )
+        if is_picture or (view.appearance and model.appearance.has_new_markings(view, reference)):
             gain_m2 += _MARKING_GAIN_M2
         is_complete = measure_level(view) >= NEARLY_COMPLETE_LEVEL
-        return gain_m2, model.appearance.measure_gain(view, reference), is_complete
+        return gain_m2, color_gain, is_complete
 
     def _create_status(self, now: float, session: _Session) -> FeedStatus | None:
         """Return None unless this replica still leads the shard, and can commit."""

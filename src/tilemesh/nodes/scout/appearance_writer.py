@@ -12,7 +12,7 @@ from typing import Final
 from tilemesh.model.appearance.blocks import MAX_STEP
 from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.field.views import TileView
-from tilemesh.model.findings.reports import list_person_tiles
+from tilemesh.model.findings.detector import list_picture_cells
 from tilemesh.model.kernel import Records
 from tilemesh.nodes.appearance_permit import has_permit
 from tilemesh.nodes.congestion_price import has_remote_backlog
@@ -56,8 +56,6 @@ _MAX_COVERAGE_COUNT: Final = 200
 _COVERAGE_ENTRY_BYTES: Final = 200
 _TRAINING_PAUSE_S: Final = 0.03
 """Before each batch, so that the radio is served."""
-_PICTURE_LIFETIME_S: Final = 90.0
-_MAX_PICTURE_TILE_COUNT: Final = 6
 _MAX_UNWRITTEN_M2: Final = 2.0
 """A delta holds only the blocks of its base, so bulk with more new surface waits for that."""
 
@@ -97,8 +95,6 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._refused_ids: dict[int, list[DeltaId]] = {}
         self._map_coverages: dict[int, float] = {}
         self._region: PriorityRegion | None = None
-        self._picture_tiles: dict[int, float] = {}
-        """Those around a reported person, each with the time until which it is urgent."""
         self._region_s = self._bulk_s = self._sensed_s = -math.inf
         plan = context.plan
         view_bytes = (plan.drone_count - plan.replica_count) * _TILE_BYTES_AT_UNIT_STEP / self._step
@@ -137,16 +133,13 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def record_region(self, now: float, region: PriorityRegion) -> None:
         self._region, self._region_s = region, now
 
-    def request_picture(self, now: float, position: Vector) -> None:
-        """Keep and write the appearance around a person, by which an operator judges the report."""
-        tiles = list_person_tiles(self._context.plan.grid, position)
-        if len(self._picture_tiles) < _MAX_PICTURE_TILE_COUNT:
-            self._picture_tiles.update(dict.fromkeys(tiles, now + _PICTURE_LIFETIME_S))
+    def request_picture(self, position: Vector) -> None:
+        """Treat the colours around a person as markings, since an operator judges by them."""
+        for tile, cells in list_picture_cells(self._context.plan.grid, position).items():
+            self.store.add_picture_cells(tile, cells)
 
     def schedule_training(self, now: float, is_sensing: bool) -> None:
         self._is_sensing = is_sensing
-        for tile in [tile for tile, until in self._picture_tiles.items() if now > until]:
-            del self._picture_tiles[tile]
         if now - self._region_s > REGION_LIFETIME_S:
             self._region = None
         if self.store.has_due_samples(now if is_sensing else math.inf, self._is_urgent):
@@ -168,7 +161,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         for tile in self._list_marking_tiles():
             if is_permitted or tile in self._geometry.versions:
                 self._start_write(now, tile, WriteClass.REGION, math.inf)
-        if self._region or self._picture_tiles:
+        if self._region:
             for tile in filter(self._is_urgent, self._list_bulk_tiles()):
                 self._start_write(now, tile, WriteClass.REGION)
         if is_permitted and now >= self._bulk_s and self._bulk_start_s is None:
@@ -207,13 +200,12 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
 
     def _create_store(self) -> AppearanceStore:
         model = self._context.model.appearance
-        store = model.create_store(self._step, self._evidence.estimate_surface)
-        store.kept_tiles = self._picture_tiles
-        return store
+        return model.create_store(self._step, self._evidence.estimate_surface)
 
     def _is_urgent(self, tile: int) -> bool:
-        is_in_region = self._region and self._region.contains_tile(self._context.plan.grid, tile)
-        return bool(is_in_region) or tile in self._picture_tiles
+        return self._region is not None and self._region.contains_tile(
+            self._context.plan.grid, tile
+        )
 
     def _list_marking_tiles(self) -> list[int]:
         versions, tiles = self._geometry.versions, self.store.trained_tiles
@@ -257,7 +249,9 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         store, replaces = self.store, self._refused_ids.pop(tile, [])
         is_bulk = self._writes[tile].write_class is WriteClass.APPEARANCE or self._is_urgent(tile)
         model = self._context.model.appearance
-        fitted = model.create_delta(store.take_features(tile), self._step, base, is_bulk)
+        fitted = model.create_delta(
+            store.take_features(tile), self._step, base, is_bulk, store.get_picture_cells(tile)
+        )
         # Markings whose surface the base lacks are due again after any delta but this one.
         marking_version = 0 if fitted.has_due_markings else version + 1 + bool(fitted.payload)
         has_markings = fitted.has_due_markings or fitted.unmapped_count > 0

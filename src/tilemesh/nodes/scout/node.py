@@ -158,6 +158,8 @@ class Scout(MeshNode):
             self._context.reporter.handle_message(now, source, message)
             self._enforce_memory_limit(now)
             return
+        if isinstance(message, PriorityRegion) and message.task_id:
+            self._search.record_task(message.task_id)
         if isinstance(message, PriorityRegion) and message.verifies_floor:
             self._verification.request_tiles(message.list_tiles(self._context.plan.grid))
         elif isinstance(message, PriorityRegion):
@@ -174,7 +176,7 @@ class Scout(MeshNode):
         self._context.reporter.poll(now)
         for report in self._search.poll(now):
             self._findings.add_report(report)
-            self._appearance.request_picture(now, report.position)
+            self._appearance.request_picture(report.position)
         for writer in (self._findings, self._writer, self._verification, self._appearance):
             if writer.has_replies:
                 writer.process_reply(now)

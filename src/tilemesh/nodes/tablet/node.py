@@ -98,7 +98,7 @@ class Tablet(MeshNode):
         self._reconciler = Reconciler(
             context, self._directory, self._views, self._checkpoint, history, self._copier
         )
-        self._priority_tiles = self._requested_priority_tiles = self._feed_tiles = frozenset[int]()
+        self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.operator_state = OperatorState(context, now)
@@ -230,14 +230,10 @@ class Tablet(MeshNode):
             self._store_status(now)
         self._store.sync()
         self._send_receipts(now)
-        priority_tiles = self._requested_priority_tiles
-        if is_marked := priority_tiles is not self._priority_tiles:
+        if (priority_tiles := self._requested_priority_tiles) is not self._priority_tiles:
             self._priority_tiles = priority_tiles
+            self._feed.set_priority_tiles(priority_tiles)
             self._regions.mark_region(now, priority_tiles, self._verifies_floor)
-        picture_tiles = self._people.list_picture_tiles(now, self._layout.grid)
-        if (feed_tiles := priority_tiles | picture_tiles) != self._feed_tiles or is_marked:
-            self._feed_tiles = feed_tiles
-            self._feed.set_priority_tiles(feed_tiles)
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now, self._reconciler.is_restoring(now), self._contacts.backlog_at)

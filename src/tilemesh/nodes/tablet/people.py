@@ -19,18 +19,15 @@ from msgspec.structs import replace
 from tilemesh.model.findings.reports import (
     PERSON_RADIUS_M,
     PersonReport,
-    list_person_tiles,
     measure_separation,
     select_reports,
 )
-from tilemesh.protocol.geometry import TileGrid, Vector
+from tilemesh.protocol.geometry import Vector
 from tilemesh.replication.registers.client import RegisterClient
 from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 
 _MAX_CANDIDATE_COUNT: Final = 999
 _FIRST_NUMBER_COUNT: Final = 100
-_PICTURE_S: Final = 120.0
-_MAX_PICTURE_COUNT: Final = 24
 _MAX_REPORT_COUNT: Final = 16
 _MAX_POSE_RADIUS_M: Final = 1.0
 _NUMBER_BYTES: Final = 2
@@ -70,12 +67,6 @@ class PersonTable:
     ) -> None:
         for report in reports:
             self._add_report(now, report, is_in_map)
-
-    def list_picture_tiles(self, now: float, grid: TileGrid) -> set[int]:
-        """Return the newest candidates' tiles, whose colours the feed should not hold back."""
-        newest = self.candidates[-_MAX_PICTURE_COUNT:]
-        recent = [candidate for candidate in newest if now < candidate.listed_at + _PICTURE_S]
-        return {tile for c in recent for tile in list_person_tiles(grid, c.anchor.position)}
 
     def exchange_numbers(
         self, now: float, client: RegisterClient, writer: Writer, *, is_directing: bool

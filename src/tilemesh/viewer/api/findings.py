@@ -95,4 +95,5 @@ def _create_region(tablet_map: TabletMap, snapshot: Snapshot, finding: Finding) 
         )
     }
     minimum, maximum = get_corners(*finding.position[:2])
-    return PriorityRegion(finding.floor, minimum, maximum, sorted(tiles), snapshot.t)
+    is_close = tablet_map.layout.is_exploring  # A survey may look from too far for a detector.
+    return PriorityRegion(finding.floor, minimum, maximum, sorted(tiles), snapshot.t, is_close)
