@@ -32,7 +32,7 @@ def test_second_tablet_keeps_the_numbers_of_a_destroyed_one_into_the_next_sortie
     assert report.is_clean, report.violations
     assert sorted(finding.number for finding in before.values()) == list(range(1, len(before) + 1))
     assert all(after[key].number == finding.number for key, finding in before.items())
-    assert all(after[key].number > 100 for key in after.keys() - before.keys())
+    assert all(after[key].number > 1000 for key in after.keys() - before.keys())
     figures = json.loads((directory.path / "people.json").read_text())
     counts = [
         sum(math.dist(f.position, figure) < 1.5 for f in after.values()) for figure in figures

@@ -212,6 +212,7 @@ def test_views_carry_findings_whole_and_as_differences(states, quality):
     for view, reference in (after, None), (after, before), (before, after), (after, after):
         assert model.decode_view(model.encode_view(view, reference), quality, reference) == view
     assert read_findings(model.encode_view(after)).reports == (create_report(1, 1),)
+    assert bool(decode_findings(after.findings).searched_cells) == (quality != Quality.GEOMETRY)
     assert model.measure_gain(after, before) >= 8
     assert before.digest != after.digest
 

@@ -212,3 +212,16 @@ def test_person_seen_from_an_unverified_pose_waits_for_its_verdict(shift_count, 
     assert search.poll(100.0) == []
     context.platform.pose_state, localizer.shift_count = PoseState.VERIFIED, shift_count
     assert [report.radius_cm for report in search.poll(101.0)] == [20] * report_count
+
+
+def test_tablet_that_missed_a_sortie_gives_none_of_its_numbers_again():
+    first, late, holders = FakeClient(1), FakeClient(2), Registers()
+    first.table.add_reports(0.0, [create_report(0, 0)])
+    for _ in range(2):
+        first.exchange_numbers(holders)
+    restarted, holders = FakeClient(3), Registers()
+    restarted.table, late.table = PersonTable(first.table.candidates, 1), PersonTable((), 1)
+    late.table.add_reports(0.0, [create_report(8, 0)])
+    for client in late, late, restarted, restarted, late:
+        client.exchange_numbers(holders)
+    assert late.get_numbers() == restarted.get_numbers() == {0: 101, 8: 1001}

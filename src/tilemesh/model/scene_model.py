@@ -388,10 +388,11 @@ class SceneModel:
         appearance = self.appearance.build_view(state.appearance, codes, quality)
         thin_cells = state.thin_cells if quality == Quality.GEOMETRY else 0
         self._charge_operations(layer.MERGE_OPERATIONS // 2 * bool(state.verification))
-        verification = layer.build_view_data(state.verification)
-        return TileView(
-            Quality(quality), codes, appearance, thin_cells, verification, state.findings
-        )
+        verification, findings = layer.build_view_data(state.verification), state.findings
+        if findings and quality == Quality.GEOMETRY:  # Searched floor would add a third to these.
+            self._charge_operations(reports.MERGE_OPERATIONS)
+            findings = reports.remove_searched_cells(findings)
+        return TileView(Quality(quality), codes, appearance, thin_cells, verification, findings)
 
     def encode_view(self, view: TileView, reference: TileView | None = None) -> bytes:
         appearance = self.appearance.encode_view(view, reference)

@@ -71,7 +71,7 @@ class TileView:
     verification: bytes = b""
     """See `verification.layer.unpack_values`."""
     findings: bytes = b""
-    """As in the state."""
+    """As in the state, but without the searched cells at `Quality.GEOMETRY`."""
 
     @property
     def cells(self) -> Bytes:

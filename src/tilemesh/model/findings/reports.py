@@ -95,6 +95,10 @@ def clear_searched_columns(data: bytes, cells: Integers) -> bytes:
     return encode_findings(findings._replace(searched_cells=_convert_to_set(is_searched)))
 
 
+def remove_searched_cells(data: bytes) -> bytes:
+    return encode_findings(TileFindings(decode_findings(data).reports))
+
+
 def encode_findings(findings: TileFindings) -> bytes:
     """Return no bytes if there are none. Each layer of cells is a bitmap without final zeros."""
     if findings == TileFindings():

@@ -37,7 +37,7 @@ _QUIET_S: Final = 6.0
 _MAX_WAIT_S: Final = 60.0
 """This long after its last frame, a scout no longer waits for a tablet that may be lost."""
 _MIN_GAIN_CELLS: Final = 8
-_MIN_ATTACHED_CELLS: Final = 3
+_MIN_ATTACHED_CELLS: Final = 6
 _MAX_TILE_COUNT: Final = 192
 _MAX_START_COUNT: Final = 8
 _TILE_BYTES: Final = 350
@@ -190,9 +190,11 @@ class FindingWriter(TileWriter[FrozenDelta]):
         return delta
 
     def _compare_base(self, tile: int, base: TileView) -> tuple[PersonReport, ...]:
-        """Note which cells `base` has as searched, and return its reports."""
+        """Note which cells `base` has as searched, if it says, and return its reports."""
         self._context.platform.charge_operations(MERGE_OPERATIONS)
-        reports, self._searches.get(tile, _Search()).held_cells = decode_findings(base.findings)
+        reports, cells = decode_findings(base.findings)
+        if tile in self._searches and base.quality != Quality.GEOMETRY:
+            self._searches[tile].held_cells = cells
         return reports
 
     def _record_commit(self, delta: FrozenDelta, version: int) -> None:

@@ -127,7 +127,9 @@ class Tablet(MeshNode):
         self._poses = PoseTable(plan, stored_status)
         self._mesh.raise_shared_value(stored_status.flight_order if stored_status else b"")
         self._changes.add_cells(stored_status.changed_cells if stored_status else {})
-        self._people = PersonTable(stored_status.people if stored_status else ())
+        self._people = PersonTable(
+            stored_status.people if stored_status else (), plan.sortie.number
+        )
         for row in rows:  # A checkpoint's views are stored while the node is not running.
             with suppress(MalformedDataError):
                 self._people.add_reports(now, read_findings(row.data).reports, is_in_map=True)

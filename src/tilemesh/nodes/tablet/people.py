@@ -4,7 +4,8 @@ Reports come from alerts, from views and from the registers, in any order and an
 A number is claimed by writing the candidate's first report into that number's register. As with a
 block of marker numbers, a claim holds once it is saved and has no sibling. So the holders also keep
 every candidate for a tablet that is wiped, or starts later. The first numbers need no claim: they
-belong to the boot that started the site's first launch, of which there is only one.
+belong to the boot that started the site's first launch, of which there is only one. Each sortie has
+new holders, which may lack the earlier claims, and so a range of numbers of its own.
 """
 
 import math
@@ -28,9 +29,10 @@ from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 
 _MAX_CANDIDATE_COUNT: Final = 999
 _FIRST_NUMBER_COUNT: Final = 100
+_SORTIE_NUMBER_COUNT: Final = 1000
 _MAX_REPORT_COUNT: Final = 16
 _MAX_POSE_RADIUS_M: Final = 1.0
-_NUMBER_BYTES: Final = 2
+_NUMBER_BYTES: Final = 4
 _DIRECTOR_TIMEOUT_S: Final = 20.0
 """A tablet waits this long for the directing one to number a candidate."""
 
@@ -53,7 +55,8 @@ class PersonCandidate(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PersonTable:
-    def __init__(self, candidates: Iterable[PersonCandidate] = ()) -> None:
+    def __init__(self, candidates: Iterable[PersonCandidate] = (), sortie: int = 0) -> None:
+        self._min_number = max(_FIRST_NUMBER_COUNT, _SORTIE_NUMBER_COUNT * sortie)
         self.candidates = list(candidates)
         """In the order of arrival. None is ever removed."""
         self.owns_first_numbers = False
@@ -148,7 +151,7 @@ class PersonTable:
 
     def _find_last_number(self, registers: Registers) -> int:
         claimed = (int.from_bytes(key[1:]) for key in registers.list_keys(Namespace.PERSON_NUMBER))
-        return max([_FIRST_NUMBER_COUNT, *claimed, *(c.number or 0 for c in self.candidates)])
+        return max([self._min_number, *claimed, *(c.number or 0 for c in self.candidates)])
 
 
 def _list_values(registers: Registers, number: int) -> set[bytes]:
