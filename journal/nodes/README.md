@@ -8,6 +8,7 @@ Write schedules, the feed and air time.
 |---|---|
 | [write-schedule](decisions/write-schedule.md) | Write a tile when its new area times its age reaches a price, usually without a grant |
 | [air-time](decisions/air-time.md) | Write the tiles of a shard in compressed batches, and acknowledge the feed lazily |
+| [person-reports](decisions/person-reports.md) | Send a report of a person as an alert and as a delta, and take the union |
 | [send-less](decisions/send-less.md) | Omit reads and writes that add little, and defer evidence from transit |
 | [field-congestion](decisions/field-congestion.md) | Move long frames off a relay's own channel, and end the routes to dead relays |
 | [simulation-speed](decisions/simulation-speed.md) | The profile of `field`, and its speed against cores |
