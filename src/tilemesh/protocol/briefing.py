@@ -1,10 +1,10 @@
-"""What the scouts of a later sortie are given before their launch, from a tablet's map."""
+"""What the drones of a later sortie are given before their launch, from a tablet's map."""
 
 import msgspec
 
 
 class Briefing(msgspec.Struct, frozen=True):
-    """A scout holds `views` until its pose is verified, and only its own tour."""
+    """A drone holds `views` until its pose is verified, and a scout only its own tour."""
 
     views: tuple[tuple[int, bytes], ...] = ()
     """The tiles nearest to the entrance, each with its coded view of `Quality.GEOMETRY`."""

@@ -30,8 +30,6 @@ _DEPLOYMENT_LEG_COUNT: Final = 2
 """The leg on which the pose is matched, and the one to the first viewpoint."""
 _MAX_STEP_S: Final = 3.0
 _NODE_OPERATIONS: Final = 30
-_MAX_DIRECT_DETOUR: Final = 1.25
-"""A planned way to another floor that is longer, over the estimate, needs stairs or doors."""
 
 
 class TourSurvey(FrontierSurvey):
@@ -142,10 +140,7 @@ class TourSurvey(FrontierSurvey):
         layer, sectors = grid.get_layer(pilot.sector), list(map(grid.find_sector, leg.tolist()))
         if self._stalled_s > _STALL_FLIGHT_M / speed_m_s and sectors[-1] != pilot.sector:
             return pilot.select_transit_target(now, tree, sectors[-1])
-        is_elsewhere = [grid.get_layer(sector) != layer for sector in sectors]
-        if is_elsewhere[-1] and flight_s < _MAX_DIRECT_DETOUR * flights_s[-1]:
-            return pilot.select_transit_target(now, tree, sectors[-1])
-        if any(is_elsewhere[:_LOOK_AHEAD_COUNT]):
+        if any(grid.get_layer(sector) != layer for sector in sectors[:_LOOK_AHEAD_COUNT]):
             return pilot.select_transit_target(now, tree, sectors[: _LOOK_AHEAD_COUNT + 1][-1])
         if reached >= 0 and math.dist(position, leg[reached]) > _MIN_STEP_M and reached > 0:
             return node

@@ -64,14 +64,22 @@ class _NavigationMixin(MeshNode):
         return False
 
 
-class ExploringScout(_NavigationMixin, Scout):
+class _DroneMixin(_NavigationMixin):
+    """Adds the briefing. A replica needs a verified pose too, since it finds the passages."""
+
     def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
         super().__init__(node_id, plan, platform, now)
         self._briefed_views = BriefedViews(self._context, now)
 
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
+        self._briefed_views.poll(now)
+        super()._handle_corrected_frame(now, frame)
+
     def get_memory_bytes(self) -> int:
         return super().get_memory_bytes() + self._briefed_views.nbytes
 
+
+class ExploringScout(_DroneMixin, Scout):
     @cached_property
     def _navigation(self) -> Navigation:
         return Navigation(self._context, self._verification.store)
@@ -101,7 +109,6 @@ class ExploringScout(_NavigationMixin, Scout):
         if (navigator := self._navigation.navigator) and navigator.has_sortie_ended:
             self._navigation.handle_sensor_frame(now, frame)
         else:
-            self._briefed_views.poll(now)
             super()._handle_corrected_frame(now, frame)
 
     def _is_in_transit(self) -> bool:
@@ -111,7 +118,7 @@ class ExploringScout(_NavigationMixin, Scout):
         return self._schedule.is_memory_low(now)
 
 
-class ExploringReplica(_NavigationMixin, Replica):
+class ExploringReplica(_DroneMixin, Replica):
     def _awaits_first_frame(self) -> bool:
         navigator = self._navigation.navigator
         return bool(navigator and navigator.is_flying and not self._context.platform.localizer)

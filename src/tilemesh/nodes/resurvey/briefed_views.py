@@ -1,4 +1,4 @@
-"""Lets a scout match its pose against its briefing, long before a shard can answer a read."""
+"""Lets a drone match its pose against its briefing, long before a shard can answer a read."""
 
 from contextlib import suppress
 from typing import Final

@@ -15,7 +15,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
 _MAX_VIEW_MEMORY_SHARE: Final = 0.015
-"""Of a scout's memory. That is 31 kB by default, or 6 s of the tablet's link for 192 scouts."""
+"""Of a drone's memory. That is 31 kB by default, or 8 s of the tablet's link for 240 drones."""
 
 
 def create_briefing(plan: MissionPlan, views: Mapping[int, TileView], camera: Camera) -> Briefing:
