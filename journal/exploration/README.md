@@ -15,6 +15,8 @@ Where the drones fly.
 | [region-tasks](decisions/region-tasks.md) | Let the tablet assign parts of a region to single scouts |
 | [passages](decisions/passages.md) | Share boxes of free space through the slabs, and fly through them unseen |
 | [sweep](decisions/sweep.md) | Cover open floors first, by swaths that scouts broadcast |
+| [homing](decisions/homing.md) | Flood the operator's order as one value in the beacons, fly home as to any goal, and leave last if a relay |
+| [resurvey](decisions/resurvey.md) | Let the tablet plan a tour for each scout of a later sortie, and trust none of its ways unseen |
 | [exploration-speed](decisions/exploration-speed.md) | What bounds the time to explore, and how little gossip it needs |
 
 ## Bugs

@@ -52,6 +52,15 @@ def test_tours_cover_only_the_targets_and_a_map_away_from_the_entrance_gives_non
     assert plan_tours(plan, cells, is_target, CAMERA) == ((), 0)
 
 
+def test_tours_leave_the_outdoors_and_a_building_with_closed_doors_to_the_exploration():
+    plan, cells = create_two_rooms()
+    is_target = np.ones(cells.shape, bool)
+    cells[25:-1, 1:-1, -1] = CELL_FREE  # The second room becomes a yard.
+    assert list_leg_ends(plan_tours(plan, cells, is_target, CAMERA)[0])[:, 0].max() <= 24
+    cells[..., -1] = cells[24] = CELL_OCCUPIED
+    assert plan_tours(plan, cells, is_target, CAMERA) == ((), 0)
+
+
 def test_scouts_skip_what_a_collapse_has_blocked_and_hit_nothing():
     cells = create_cells(create_world(*SCOUTS))
     world = create_world(*SCOUTS, 'faults=[{kind="collapse", at_s=0, floors=[1, 2]}]')

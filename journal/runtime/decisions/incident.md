@@ -110,6 +110,8 @@ which was usable by 200 s. Control bytes still double, since each tablet has its
 
 ### A resurvey is slower than the first flight
 
+This was before later sorties flew [tours](../../exploration/decisions/resurvey.md).
+
 On `field-demo` after a collapse (seed 1), the second sortie's map was usable again after 40 s, but resurveyed only after 130 s, against 60 s for the first. An unchanged
 tile causes no delta, and its sighting waited for the permit. A later sortie now reports sightings every 5 s from the start. In a run on later code, with a placement error of 0.5 m and 5 degrees,
 66 of 108 tiles counted as observed at 60 s instead of 3, and 95 at 80 s instead of 4. The result was still 130 s, against 90 s for that run's first sortie, since the last tiles decide. Nothing sends a scout to

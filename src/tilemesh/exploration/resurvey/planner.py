@@ -12,11 +12,14 @@ from tilemesh.exploration.resurvey.tour import WAYPOINT
 from tilemesh.exploration.resurvey.viewpoints import Camera, list_candidates, select_viewpoints
 from tilemesh.exploration.sectors import create_sector_grid
 from tilemesh.model.kernel import Bytes
-from tilemesh.protocol.geometry import CELL_FREE
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.protocol.mission import MissionPlan
 
 _MAX_START_DISTANCE_M: Final = 4.0
 """From the entrance to the nearest free cell. A map that is farther away gives no tours."""
+_MIN_REACHABLE_SHARE: Final = 0.8
+"""Of the free cells indoors. With less, the cells close narrow doors or stairs, and tours would
+only keep the scouts from the rooms behind those."""
 _WAYPOINT_STEP: Final = 4
 _MATCH_FLIGHT_M: Final = 12.0
 """A scout's pose is verified after about this flight, if it stays on the entrance's floor."""
@@ -42,6 +45,11 @@ def plan_tours(
     match_length = min(_MATCH_FLIGHT_M / cell_m, float(lengths[lengths < np.inf].max()))
     from_match = grid.find_flights(np.flatnonzero(np.abs(lengths - match_length) < 1))
     is_reachable = np.isfinite(from_match.lengths).reshape(grid.cells.shape)
+    if plan.sortie.region is None:  # The exploration after the tours takes the outdoors.
+        is_indoors = _mark_indoor_cells(grid.cells)
+        is_reachable &= is_indoors
+        if is_reachable.sum() < _MIN_REACHABLE_SHARE * is_indoors.sum():
+            return (), 0.0
     candidates = list_candidates(grid, is_reachable, layers)
     viewpoints = select_viewpoints(grid, candidates, np.pad(is_target, 1), camera, cell_m)
     if not len(viewpoints):
@@ -59,6 +67,12 @@ def plan_tours(
         legs += itertools.starmap(graph.trace_path, itertools.pairwise(order))
         tours.append(b"".join(_encode_leg(grid, leg) for leg in legs))
     return tuple(tours), length / cells_per_s
+
+
+def _mark_indoor_cells(cells: Bytes) -> Mask:
+    """Return the free cells that have surface above them."""
+    is_covered = np.logical_or.accumulate((cells == CELL_OCCUPIED)[..., ::-1], axis=2)[..., ::-1]
+    return np.asarray(is_covered & (cells == CELL_FREE))
 
 
 def _list_layers(plan: MissionPlan, height: int) -> list[range]:

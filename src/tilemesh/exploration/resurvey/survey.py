@@ -142,7 +142,7 @@ class TourSurvey(FrontierSurvey):
             return pilot.select_transit_target(now, tree, sectors[-1])
         if any(grid.get_layer(sector) != layer for sector in sectors[:_LOOK_AHEAD_COUNT]):
             return pilot.select_transit_target(now, tree, sectors[: _LOOK_AHEAD_COUNT + 1][-1])
-        if reached >= 0 and math.dist(position, leg[reached]) > _MIN_STEP_M and reached > 0:
+        if reached > 0 and math.dist(position, leg[reached]) > _MIN_STEP_M:
             return node
         point = points[min(max(reached, 0) + 1, len(points) - 1)].astype(np.float32)
         squares = sum(
