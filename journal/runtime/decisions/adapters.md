@@ -45,6 +45,34 @@ Nothing independent has checked the ArduCopter path.
 In a generated building of two floors, with nine drones: two scouts' nodes were killed in flight and restarted, one on each kind of autopilot; a third was stopped for 6 s; a replica was killed for 5 s.
 All three scouts flew on and wrote again. A recall at 75 s had all nine drones home within 40 s, without a contact, and the audit was clean.
 
+A search of 260 random sequences of waypoints and landings, at up to 15% loss, found no false failure, and every failure ended disarmed. Of 34 mode switches by an operator, five were undone,
+all during a landing, whose command can still be on its way or repeated before the next heartbeat.
+
+## Runs
+
+The code changed between them, and other work shared the host.
+
+| Building, drones, seed | Usable, s | Stalled | Touched in flight | Overturned | Note |
+|---|---|---|---|---|---|
+| Duplex, 8, 1 | not by 245 | 1% | 2 | 0 | Frames during the take-off |
+| Duplex, 8, 1 | not by 245 | 1% | 0 | 0 | The second flat was never entered. The simulator did no better on seeds 2 and 4, and took 120 and 110 s on 1 and 3 |
+| Duplex, 12, 3 | 115 | 35% | 0 | 0 | |
+| Duplex, 10, 11 and 12 | not by 205 | 27%, 42% | 0 | 0 | Nor was the simulator |
+| Fire station, 10, 1 | 120 | 2% | 0 | 2 | |
+| Fire station, 10, 11 and 12 | 125; not by 175 | 16%, 56% | 0 | 1, 3 | The physics waited for any image over 0.1 s late |
+| Fire station, 10, 12 | 110 | 6% | 0 | 2 | With 0.2 s, and geoms split by position |
+| House, 10, 1 and 11 | 40, 50 | 1%, 3% | 0 | 0 | |
+| Tunnel, 10, 1 and 11 | 35, 50 | 2%, 3% | 1, 0 | 1, 0 | A scout slid down the tunnel's outside as it landed, and then took off into its overhang |
+
+Real dynamics cost up to 30 s where both became usable: a take-off from the ground takes 3 to 6 s, and a frame arrives late, so each turn of the camera is smaller than the node intends. These causes were not separated.
+
+## Not built
+
+- The node lands without looking down, and takes off along a column that it has not seen if it slid. Real dynamics made both visible.
+- Drones do not avoid each other, so MuJoCo lets them pass through each other.
+- `tilemesh mujoco` has no drift, faults or sorties, and later sorties have not flown on the adapters.
+- The UDP link's timeouts do not adapt beyond 0.14 s, so a slower network causes repeats.
+
 ## What went wrong
 
 - **Frames during the take-off.** The node steers from each frame's position. With a frame from 0.2 m it held that height for seconds, and in the duplex two replicas dived back to the ground. Frames now start after the climb; the next run had no contact.

@@ -36,7 +36,9 @@ now covers kernels that are attributes of an argument's class; otherwise an edit
 The link header had never been serialized. It fits the two bytes that the simulator charges, with the kind in the id's spare bits. A plain radio also needs the sender's channel for
 its answer, so the burst's remainder is sent in whole frames, not tenths. The margin of the acknowledgement's timeout is 8 frames instead of 2, since a peer's host may be computing; that value was not searched.
 
-The same run of `field-demo` is again identical.
+The same run of `field-demo` is again identical. With both changes it took 84.2, 84.0 and 77.8 s of processor time, against 83.2, 83.2 and 77.5 s before, run side by side on a busy host.
+
+A driver that was written in a trial for the last release, with plain UDP and its own MuJoCo drone, ran unchanged to a clean audit.
 
 ## What went wrong
 
