@@ -79,6 +79,8 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     options = "--output", drones.path, "--drones", 6, "--start-in", 20
     with pytest.raises(ScenarioError, match="state this one's --number"):
         run_sortie_command(bench.directory, *options)
+    with pytest.raises(ScenarioError, match="region must be the lowest corner"):
+        run_sortie_command(bench.directory, *options, "--number", 1, "--region", 4, 4, 3, 0, 0, 0)
     (tmp_path / "file").touch()
     with pytest.raises(ScenarioError, match="cannot create output directory"):
         run_sortie_command(bench.directory, "--output", tmp_path / "file" / "drones", "--number", 1)

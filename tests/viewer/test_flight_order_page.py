@@ -58,6 +58,12 @@ def test_page_orders_withdraws_and_leaves_a_later_sortie_alone(open_page, tmp_pa
         swarm.stop()
 
 
+def test_planned_flights_take_no_order(live_url):
+    wait_until(lambda: is_serving(live_url))
+    response = httpx.put(f"{live_url}api/flight-order", json={"order": "land"}, trust_env=False)
+    assert (response.status_code, "autopilots" in response.json()["detail"]) == (409, True)
+
+
 def test_finished_run_takes_no_order(run_directory):
     with serve_finished_run(run_directory) as url:
         response = httpx.put(f"{url}api/flight-order", json={"order": "land"}, trust_env=False)

@@ -16,7 +16,6 @@ from typing import Any, Final, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.radio import Send, SendReport
 from tilemesh.protocol.radio import TrafficClass as TrafficClass
@@ -221,9 +220,6 @@ class Node(Protocol):
 
     def get_memory_bytes(self) -> int:
         """Return the bytes that count against the memory limit, in constant time."""
-
-    def get_flight_order(self) -> FlightOrder:
-        """Return the operator's order. Only an autopilot needs it: a node that steers obeys it."""
 
     def get_status(self) -> Mapping[str, Any]:
         """Return JSON-serializable counters for telemetry."""

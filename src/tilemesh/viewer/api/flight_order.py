@@ -17,7 +17,9 @@ from tilemesh.viewer.api.dependencies import (
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.tablet_map import TabletMap
 
-_RESPONSES: Final = PENDING_RESPONSES | {409: {"description": "The run has finished"}}
+_RESPONSES: Final = PENDING_RESPONSES | {
+    409: {"description": "The run has finished, or autopilots fly"}
+}
 
 router = APIRouter(tags=["flight order"])
 
@@ -90,6 +92,8 @@ class _OrderWriter:
     ) -> None:
         if clock is None or clock.has_ended:
             raise HTTPException(409, "the run has finished, so no drone can get an order")
+        if not tablet_map.layout.is_exploring:
+            raise HTTPException(409, "autopilots fly these drones, so they take no order by radio")
         self._map, self._clock, self._confirmation = tablet_map, clock, wait
 
     async def issue_order(self, order: FlightOrder) -> OrderProgress:

@@ -25,7 +25,6 @@ const ORDERS = {
     title: "Order withdrawn",
   },
 };
-const AUTOPILOT_TEXT = " Autopilots fly these drones, and obey only if their drivers pass it on.";
 /** A withdrawal is shown for at most this long, since a destroyed drone never confirms it. */
 const WITHDRAWAL_NOTICE_S = 30;
 
@@ -65,7 +64,7 @@ function isShown(progress) {
 export function createOrderControls() {
   const controls = createElement("div", { className: "choice" });
   controls.append(createOrderButton("return"), createOrderButton("land"));
-  watchState(["status"], () => (controls.hidden = !isLive()));
+  watchState(["status"], () => (controls.hidden = !(isLive() && state.layout.is_exploring)));
   return controls;
 }
 
@@ -76,11 +75,10 @@ function startConfirmation() {
   watchState(["orderDraft"], () => {
     if (!state.orderDraft) return dialog.close();
     const { order, problem } = state.orderDraft;
-    const question = ORDERS[order].question + (state.layout.is_exploring ? "" : AUTOPILOT_TEXT);
     const cancel = createButton("Cancel", () => dialog.close());
     dialog.replaceChildren(
       createStack(
-        createElement("p", {}, question),
+        createElement("p", {}, ORDERS[order].question),
         createElement("p", { className: "problem", role: "alert" }, problem),
         createButton(ORDERS[order].confirmation, () => issueOrder(order), "danger"),
         Object.assign(cancel, { autofocus: true }),
