@@ -19,6 +19,7 @@ Plans, routes, markers, the page and exports.
 | [volume-accounting](decisions/volume-accounting.md) | Progress accounts for the whole search box |
 | [handover](decisions/handover.md) | Filter one history of changes by sortie, and mark stairs only beside a wall |
 | [map-coordinates](decisions/map-coordinates.md) | Keep nodes in local metres, and convert on the tablet |
+| [findings-list](decisions/findings-list.md) | Tie a decision to a position, and keep the rows still |
 
 ## Bugs
 

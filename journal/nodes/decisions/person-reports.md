@@ -27,15 +27,29 @@ A number is said over a radio, so it must be short, the same on every tablet, an
 | A claim in a register for each candidate | Exact. It took 1 to 3 s on `field-demo`, but up to 73 s on `field` seed 2, where the holders had flown to the top floors and had no quorum |
 | The first 100 belong to the boot that started the first launch; claims after that | No wait on the first flight. Any restart continues from 101 |
 
+A tester who had not written this found that one number could name two people: each sortie has new, empty holders, so a tablet that had missed 101 gave it again. Each sortie now has its own thousand.
+
 ## Searched floor and pictures
 
-| Design | Result |
+The bytes are those of a tower of 80 drones by 140 s, on seeds 1 and 2. It has the 24 figures of `field` on a quarter of the floor. Without the sensor, it sends 8.6 and 9.9 MB, and the
+tablet gets 137 and 156 kB of views. These are single runs, and flights differ by more than 5%.
+
+| Searched cells | Shown | Cost |
+|---|---|---|
+| As deltas of their own, after the permit | 2 to 6% of `field`'s floor at 260 s, since each scout must read each tile | 7% more view bytes, with the reports |
+| In any delta of the tile, and in every view | 90% of the mapped floor at all times | 10.4 and 10.7 MB, and **35% more view bytes:** a view of geometry has only about 45 |
+| In any delta, but only in views with colour | With the colours | In use: the map comes first, and "not searched" is the safe answer meanwhile |
+
+| Pictures | Result |
 |---|---|
-| Searched cells as deltas of their own, at once on small sites | Dropped untested against the next row, after one `field-demo` was usable only at 85 s |
-| The same after the permit | 2 to 6% of the floor was shown as searched at 260 s on `field`, since each scout must read each tile |
-| In any delta of the tile, and the rest after the permit | About 90% of the mapped floor at all times |
-| No priority for a person's colours | Every picture on `field` was grey at 260 s. Dusty clothes lack the contrast of a marking |
-| Whole tiles around a report as urgent on the scout, and as priority tiles of the feed | Good pictures, but with the row above 21.9 MB against 17.6 MB on a tower of 80 drones. Two of three `field` seeds were not usable by 280 s |
-| Only the blocks within 1.1 m, as markings | In use |
+| No priority | Each of eight pictures on `field` was grey at 260 s. Dusty clothes lack the contrast of a marking |
+| Whole tiles around a report, urgent on the scout and as priority tiles of the feed | Good pictures. With searched cells in every view, 13.1 MB against 9.0 on an earlier commit, and two of three `field` seeds were not usable by 280 s |
+| Only the blocks within 1.1 m, as markings | 0.4 MB more than none. The rule for markings also lets only a better view replace the first. In use |
 | A thumbnail in the report | Not built: no message may have a field for an image |
 
+Both costly designs were first judged by what they showed, and reached main before their bytes were compared.
+
+## Another look
+
+A request reopened the tiles for a survey, which is content with a view from 6 m. In a building of 20 x 16 m, that reported the person again within 50 s in 7 of 8 requests. A request to verify the floor
+takes a scout within 3.5 m, and did in 8 of 8, after 15 s in the mean. It is in use. A scout that gets a task also forgets whom it has reported, or its answer would be suppressed as a repeat.
