@@ -11,6 +11,7 @@ import numpy as np
 import pyogrio
 import pytest
 from playwright.sync_api import expect
+from scipy.spatial import KDTree
 
 from testbed.browser import (
     LANDSCAPE,
@@ -156,14 +157,21 @@ def test_concurrent_rejection_gives_way_to_a_confirmation(run_directory, tmp_pat
     assert (decided["state"], decided["has_conflict"]) == ("rejected", False)
 
 
-def test_searched_floor_grows_to_most_of_the_plan(run_directory):
-    tablet_map, shares = TabletMap(find_tablet_directory(run_directory)), []
-    for t in 25, math.inf:
-        snapshot = tablet_map.archive.read_snapshot(t)
+def test_searched_floor_is_where_a_scout_has_been_near(run_directory):
+    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    world = build_small_world(*OVERRIDES, "duration_s=60")
+    scouts = [flight for flight in world.flight_plan.flights.values() if flight.role == "scout"]
+    counts = []
+    for t in 25, 60:
+        snapshot = tablet_map.archive.read_snapshot(t if t < 60 else math.inf)
         plan = tablet_map.get_floor_plan(snapshot, tablet_map.floors[0])
-        shares.append(tablet_map.mark_searched(snapshot, plan)[plan.headroom_m > 0].mean())
-    assert shares[0] < 0.3
-    assert 0.6 < shares[1] < 1
+        is_searched = tablet_map.mark_searched(snapshot, plan)
+        positions = [flight.get_position(s)[:2] for flight in scouts for s in np.arange(0, t, 0.5)]
+        distances_m = KDTree(positions).query((np.argwhere(is_searched) + 0.5) * plan.pixel_m)[0]
+        assert distances_m.max(initial=0) < 5
+        counts.append(np.count_nonzero(is_searched))
+    assert counts[0] < 0.8 * counts[1]
+    assert 0.6 < is_searched[plan.headroom_m > 0].mean() < 1
 
 
 @pytest.mark.parametrize("suffix", ["geojson", "kml"])
