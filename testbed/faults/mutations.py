@@ -127,7 +127,7 @@ def rebase_by_renumbering(patch):
 
 def drop_slow_member(patch):
     """A member that delays a commit for 4 s leaves the in-sync set, and two copies suffice."""
-    patch.setattr(reconfiguration.Reconfigurer, "_allows_two_copies", lambda *_: True)
+    patch.setattr(reconfiguration.Reconfigurer, "_awaits_third_copy", lambda *_: False)
     patch.setattr(reconfiguration.Reconfigurer, "_may_await", lambda *_: False)
     patch.setattr(Leader, "is_late", lambda self, now, n: now - self.followers[n].waiting_s > 4)
 

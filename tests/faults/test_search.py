@@ -1,10 +1,13 @@
 """The fixed, quick part of the fault search, and proof that the search can fail."""
 
+from contextlib import suppress
+
 import pytest
 
 from testbed.faults import mutations
 from testbed.faults.cases import MIXES, ONE_GROUP, Case, create_case
 from testbed.faults.verdict import check_case
+from tilemesh.evaluation.audit.completeness import IncompleteRunError
 from tilemesh.replication.sharding.shard import Shard
 
 
@@ -44,12 +47,13 @@ def test_seed_reproduces_its_run(tmp_path):
     ],
 )
 def test_planted_bug_is_caught(monkeypatch, plant, mix, promise):
+    def iterate_violations():
+        for seed in (seed for seed in range(200) if MIXES[seed % len(MIXES)] == mix):
+            with suppress(IncompleteRunError):  # The audit refuses a disk that a plant left behind.
+                yield from check_case(create_case(seed)).violations
+
     plant(monkeypatch)
-    seeds = (seed for seed in range(200) if MIXES[seed % len(MIXES)] == mix)
-    violations = (
-        violation for seed in seeds for violation in check_case(create_case(seed)).violations
-    )
-    assert any(violation.startswith(f"promise {promise}:") for violation in violations)
+    assert any(violation.startswith(f"promise {promise}:") for violation in iterate_violations())
 
 
 def check_rollback_of_a_leader(monkeypatch):
