@@ -23,6 +23,10 @@ after which it can submit them again. When the radios stop, so does the scout. A
 
 The audit could not verify reads of versions that only the lost replicas had. The harness now keeps those logs for it, as it keeps a wiped tablet's map for the scorer. They count as no copy.
 
+**Cost.** A tower of 12 floors with 80 drones, 12 that joined, two tablets and 400 s of radio time was usable at 165 s, as earlier runs with one tablet were. But each tablet archived only
+2.2 kB/s, with one request of 1.5 kB for each shard in flight and its relays at 75% load. The archives ended 44 and 110 entries short of 5,484, and scouts got 3,961 acknowledgements.
+That radio time is below the flight time plus two minutes. Untried: larger segments, and one acknowledgement for all of a scout's deltas in a shard, instead of a query for each.
+
 ## Copying
 
 A tree of log entries is determined by the last index of each term. So a tablet sends those, and gets the next segment that it lacks; no state is kept about a peer.
@@ -30,6 +34,7 @@ Checkpoints are 4 to 15 times the size of the logs, so it copies the oldest sort
 
 A tablet that was wiped after 20 small sorties copied 10 of them in 65 s: the transfer is bound by round trips, at about 2.5 kB/s.
 **Wrong guess:** that the present checkpoint could wait for the logs. It was two thirds complete at the end, so the next sortie started from old states, and the other tablet had to restore
-ten sorties of those tiles. Both transfers now run together, with chunks of 4 kB instead of 1.5.
+ten sorties of those tiles. Both transfers now run together, with chunks of 4 kB instead of 1.5. In the same incident, the next sortie then restored nothing, and the tablet
+had all 22 sorties at its end.
 
 **Tests.** `tests/missions/test_archive.py` and `test_sorties.py`.

@@ -36,7 +36,8 @@ without one, the first write came 24 to 63 s after the launch, instead of 5 to 8
 
 That still failed after many sorties, since the deltas to restore are those of all of them: the 35th of a small incident, from the entrance of a destroyed tablet, left 4,874.
 Replicas can instead fetch a distant tablet's states, whose size is constant. Forced on `field-demo`, that took 156 s to the first verified pose, since each of three
-members fetches 0.9 MB through one tablet's radio. So states are chosen only when the deltas are both larger and too late. Untried: members that share one transfer.
+members fetches 0.9 MB through one tablet's radio. So states are chosen only when the deltas are both larger and too late. The small incident's 35th
+sortie then verified its poses after 56 s, and restored nothing. Untried: members that share one transfer.
 
 ## Errors do not add up
 
