@@ -222,6 +222,20 @@ def test_node_that_restarts_in_the_air_continues_the_flight():
     assert flight.guidance.vehicle.position == pytest.approx((2, 1, 1), abs=0.02)
 
 
+def test_node_that_restarts_during_the_autopilots_failsafe_flies_again_after_it():
+    flight = take_off()
+    flight.uplink.loss = 1
+    flight.run_for(1.1)
+    assert not flight.autopilot.is_guided
+    flight.uplink.loss = 0
+    flight.restart_node()
+    flight.run_for(1.5)
+    flight.guidance.set_waypoint(ABOVE_ORIGIN, 0.0)
+    flight.run_for(15)
+    assert flight.guidance.failure is None
+    assert flight.drone.estimate.position[2] == pytest.approx(-1, abs=0.02)
+
+
 def test_other_system_is_named_and_gets_no_command():
     (flight := VirtualFlight(system_id=7)).run_for(3)
     flight.guidance.set_waypoint(ABOVE_ORIGIN, 0.0)

@@ -44,6 +44,7 @@ Nothing independent has checked the ArduCopter path.
 
 In a generated building of two floors, with nine drones: two scouts' nodes were killed in flight and restarted, one on each kind of autopilot; a third was stopped for 6 s; a replica was killed for 5 s.
 All three scouts flew on and wrote again. A recall at 75 s had all nine drones home within 40 s, without a contact, and the audit was clean.
+In a repetition, the restart took longer than the simulated PX4's failsafe. The node took that landing for the operator's and stayed down, with a clean audit. It now finishes such a landing, and flies again.
 
 A search of 260 random sequences of waypoints and landings, at up to 15% loss, found no false failure, and every failure ended disarmed. Of 34 mode switches by an operator, five were undone,
 all during a landing, whose command can still be on its way or repeated before the next heartbeat.

@@ -143,10 +143,11 @@ class Guidance:
         """After a restart in the air, the drone hovers until its node has a waypoint."""
         vehicle = self.vehicle
         self._setpoint, vehicle.has_restarted = self._create_setpoint(), False
+        is_landing = vehicle.modes is not None and vehicle.custom_mode == vehicle.modes.landing_mode
         if vehicle.is_airborne and vehicle.is_in_control_mode:
             self._waypoint = tuple(vehicle.position.tolist()), vehicle.yaw_rad
             self._enter_stage(Stage.FLYING)
-        elif vehicle.is_armed and vehicle.is_in_control_mode:
+        elif vehicle.is_armed and (vehicle.is_in_control_mode or is_landing):
             self._enter_stage(Stage.LANDING)
         else:
             self._enter_stage(Stage.GROUNDED)
