@@ -1,6 +1,9 @@
 """Changes since a sortie, and the route and stairs of the printed plans."""
 
+import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 
 import numpy as np
 import pytest
@@ -10,6 +13,7 @@ from testbed.browser import PHONE_PORTRAIT, TILEMESH, serve_finished_run
 from testbed.viewer.box_maps import BoxMap
 from testbed.viewer.clients import create_client
 from testbed.viewer.sortie_records import HOLES, STAIRS, STARTS_S, create_sortie_record
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.stairs import find_stairs
 from tilemesh.viewer.time_text import format_clock, format_duration
 
@@ -58,6 +62,17 @@ def test_tiles_that_no_later_sortie_saw_are_not_compared(run):
     assert first["uncompared_tiles"] == []
     assert 0 < len(columns) < second["tile_count"]
     assert (layout["origin"][0] + columns * layout["tile_size_m"][0] < HOLES[2][0] - 2).all()
+
+
+def test_tablet_that_missed_the_end_of_a_sortie_counts_none_of_its_sightings(run, tmp_path):
+    query = "/api/comparison?since_sortie=0&at_s=8000"
+    expected = create_client(run).get(query).json()["floors"]
+    directory = RunDirectory(shutil.copytree(run, tmp_path / "run"))
+    with closing(sqlite3.connect(directory.get_database_path("tablet"))) as database, database:
+        database.execute("DELETE FROM statuses WHERE t BETWEEN 30 AND ?", (STARTS_S[1],))
+    floors = create_client(directory.path).get(query).json()["floors"]
+    for floor, expected_floor in zip(floors, expected, strict=True):
+        assert set(floor["uncompared_tiles"]) >= set(expected_floor["uncompared_tiles"]) != set()
 
 
 @pytest.mark.parametrize("query", ["since_sortie=2", "since_sortie=-1", "since_sortie=1&at_s=8000"])

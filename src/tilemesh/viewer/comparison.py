@@ -47,12 +47,14 @@ def compare_with_sortie(tablet_map: TabletMap, snapshot: Snapshot, number: int) 
     changes = tablet_map.list_changes(snapshot, since_s)
     earlier_tiles = tablet_map.changes.list_mapped_tiles(since_s)
     times = ObservationTimes(tablet_map.layout, snapshot)
-    older_floor = [item for item in times.list_older_floor() if item.observed_s <= since_s]
+    # The sortie may have gone on after `since_s`, and its own sightings compare nothing.
+    later_s = next_starts_s[number]
+    older_floor = [item for item in times.list_older_floor() if item.observed_s < later_s]
 
     def measure_coverage(floor: Floor) -> FloorCoverage:
         tiles = list_layer_tiles(tablet_map.grid, floor.layers)
         times_s = times.list_floor_times(floor.index, tiles)
-        compared_tiles = {tile for tile, t in times_s.items() if t > since_s} & earlier_tiles
+        compared_tiles = {tile for tile, t in times_s.items() if t >= later_s} & earlier_tiles
         area_m2 = sum(
             item.area_m2
             for item in older_floor
