@@ -182,8 +182,8 @@ def test_credit_is_divided_among_active_shards_and_falls_while_batches_are_late(
     late = compute_credit(range(10, 40), delay_s=9)
     assert late.bytes_per_s < busy.bytes_per_s / 4
     assert late.price > 4 * busy.price
-    assert compute_credit(range(40, 130), delay_s=1).bytes_per_s > busy.bytes_per_s / 1.5
-    assert compute_credit(range(130, 140)).price == 1
+    assert compute_credit(range(40, 95), delay_s=1).bytes_per_s > busy.bytes_per_s / 1.5
+    assert compute_credit(range(95, 105)).price == 1
 
 
 @pytest.mark.parametrize(("queue_delay_s", "request_count"), [(0, 1), (5, 0)])
