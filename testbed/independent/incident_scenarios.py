@@ -30,10 +30,7 @@ def create_flight_faults(rng, start_s, tablet_number):
 
 
 def create_scenario(seed):
-    """Each sortie, with the interval after it, has one tablet that fails.
-
-    In a smaller building, most replicas land at an entrance, and their disks hide a short archive.
-    """
+    """Each sortie, with the interval after it, has one tablet that fails."""
     rng = random.Random(seed)
     sortie_count, tablet_count = rng.choice((2, 3, 3)), rng.choice((2, 2, 3))
     running_numbers, faults = list(range(tablet_count)), []
@@ -76,6 +73,14 @@ def create_scenario(seed):
         ],
         "faults": faults,
     }
+
+
+def create_stranded_scenario(seed):
+    """No replica's disk comes home, so the tablets' archives are the only copies."""
+    scenario = create_scenario(seed)
+    starts_s = 0, *(sortie["at_s"] for sortie in scenario["sorties"])
+    losses = [create_fault(t + RADIO_TIME_S - 1, "destroy", "replicas", count=6) for t in starts_s]
+    return scenario | {"name": f"stranded-{seed}", "faults": scenario["faults"] + losses}
 
 
 def create_overlapping_scenario(seed):

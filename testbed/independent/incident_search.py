@@ -1,7 +1,7 @@
 """Fly random incidents through the command line, and check each against promises.md.
 
-    python -m testbed.independent.incident_search FIRST_SEED SEED_COUNT [--mode run] [--overlap]
-        [--output DIR]
+    python -m testbed.independent.incident_search FIRST_SEED SEED_COUNT [--mode run]
+        [--overlap | --stranded | --launch] [--output DIR]
 
 It exits with 1 if any check fails. Each seed's scenario and run stay in the output directory.
 """
@@ -16,8 +16,10 @@ from testbed.independent import check
 from testbed.independent.incident_scenarios import (
     create_overlapping_scenario,
     create_scenario,
+    create_stranded_scenario,
     format_toml,
 )
+from testbed.independent.launch_scenarios import create_launch_scenario
 from testbed.independent.observations import TILEMESH_EXECUTABLE
 
 _MODE_OPTIONS = {"simulate": [], "run": ["--no-viewer", "--speed", "10"]}
@@ -42,13 +44,21 @@ def main():
     parser.add_argument("first_seed", type=int)
     parser.add_argument("seed_count", type=int)
     parser.add_argument("--mode", choices=_MODE_OPTIONS, default="simulate")
-    parser.add_argument("--overlap", action="store_true", help="Launch while others still fly.")
+    parser.set_defaults(create_keys=create_scenario)
+    for flag, create_keys, text in (
+        ("--overlap", create_overlapping_scenario, "Launch while others still fly."),
+        ("--stranded", create_stranded_scenario, "Destroy the replicas after each sortie."),
+        ("--launch", create_launch_scenario, "One sortie, with faults in take-offs and repairs."),
+    ):
+        parser.add_argument(
+            flag, action="store_const", dest="create_keys", const=create_keys, help=text
+        )
     parser.add_argument("--output", type=Path)
     options = parser.parse_args()
     output_directory = options.output or Path(tempfile.mkdtemp(prefix="tilemesh-incidents-"))
     output_directory.mkdir(parents=True, exist_ok=True)
     seeds = range(options.first_seed, options.first_seed + options.seed_count)
-    create_keys = create_overlapping_scenario if options.overlap else create_scenario
+    create_keys = options.create_keys
     failed_seeds = [s for s in seeds if check_seed(s, options.mode, output_directory, create_keys)]
     print(f"Failed seeds: {failed_seeds}")
     return int(bool(failed_seeds))
