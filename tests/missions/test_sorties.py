@@ -30,6 +30,7 @@ from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.runtime.archive_files import read_archives, read_checkpoint
 from tilemesh.runtime.disk import SqliteDisk, open_node_file
+from tilemesh.runtime.records import OutageRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import read_tablet_views
 from tilemesh.world.motion.drone import Drone
@@ -161,6 +162,16 @@ def test_replicas_fetch_the_states_if_a_tablet_could_not_restore_all_deltas(tmp_
     rows = [row for row in replay_run(tmp_path).applied if get_epoch(row.version)]
     assert all(get_epoch(row.base_version) for row in rows)
     assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
+
+
+def test_outage_of_a_scout_does_not_make_it_the_author_of_later_deltas(directory, tmp_path):
+    """Each sortie uses the same node ids."""
+    directory = RunDirectory(shutil.copytree(directory.path, tmp_path / "run"))
+    plan = directory.read_plan()
+    outages = [OutageRecord(name, "pause", 0, 6) for name in plan.list_names(plan.scout_ids)]
+    record = msgspec.structs.replace(directory.read_run(), outages=outages)
+    directory.write_run(record)
+    assert audit_run(directory.path).violations == []
 
 
 def test_uncommitted_entries_are_in_no_checkpoint(directory, tmp_path):

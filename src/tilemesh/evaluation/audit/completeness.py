@@ -100,17 +100,20 @@ def check_record_counts(directory: RunDirectory, plan: MissionPlan) -> None:
 def check_boots(
     directory: RunDirectory, plan: MissionPlan, history: History, delta_ids: Iterable[DeltaId]
 ) -> None:
-    """A logged delta that is newer than its boot's records shows that an outage has cut them."""
+    """A logged delta that is newer than its boot's records shows that an outage has cut them.
+
+    `plan` is of the sortie that has logged `delta_ids`. Sorties reuse node ids, but no boot id.
+    """
     names = {outage.node for record in _read_records(directory) for outage in record.outages}
-    sequences = {(name, r.boot): -1 for name in names for r in directory.read_final_telemetry(name)}
+    sequences = {r.boot: -1 for name in names for r in directory.read_final_telemetry(name)}
     for event in history.submits.values():
-        key, sequence = (event.node, event.boot), int(event.delta.rpartition("-")[2])
-        sequences[key] = max(sequence, sequences.get(key, -1))
+        sequence = int(event.delta.rpartition("-")[2])
+        sequences[event.boot] = max(sequence, sequences.get(event.boot, -1))
     for item in sorted(delta_ids):
-        key = (name := plan.get_node_name(item.node_id)), item.boot_id
+        name = plan.get_node_name(item.node_id)
         is_scout = plan.get_role(item.node_id) == "scout"
-        if is_scout and name in names and item.sequence > sequences.get(key, -1):
-            part = "the end of " * (key in sequences)
+        if is_scout and name in names and item.sequence > sequences.get(item.boot_id, -1):
+            part = "the end of " * (item.boot_id in sequences)
             reason = f"it lacks {part}boot {item.boot_id:08x} of {name}"
             raise IncompleteRunError(directory, f"{reason}; `collect` its replaced host too")
 

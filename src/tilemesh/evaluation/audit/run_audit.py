@@ -101,7 +101,8 @@ class _Auditor:
         """By drone. On the hardware API, it runs before its launch."""
         submits = [submit for logs in self.sortie_logs for submit in logs.list_submits()]
         check_model_hashes(directory, self._model, {submit.model_hash for submit in submits})
-        check_boots(directory, plan, history, (submit.delta_id for submit in submits))
+        for item, logs in zip(self._plans, self.sortie_logs, strict=True):
+            check_boots(directory, item, history, (s.delta_id for s in logs.list_submits()))
         check_record_counts(directory, plan)
         self.read_errors: list[Violation] = [
             (2, error) for logs in self.sortie_logs for error in logs.errors.values()
