@@ -84,6 +84,11 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     (tmp_path / "file").touch()
     with pytest.raises(ScenarioError, match="cannot create output directory"):
         run_sortie_command(bench.directory, "--output", tmp_path / "file" / "drones", "--number", 1)
+    with pytest.raises(ScenarioError, match=r"sorties\[0\].region"):
+        run_sortie_command(
+            bench.directory, *options, "--number", 1, "--region", 0, 0, 0, 5, 5, "inf"
+        )
+    assert read_views(bench.directory) == first_views
     assert "replica-005: UDP" in run_sortie_command(bench.directory, *options, "--number", 1)
     with pytest.raises(ScenarioError, match=r"next sortie of .* is 1"):
         run_sortie_command(bench.other, "--output", tmp_path / "unused", "--number", 2)

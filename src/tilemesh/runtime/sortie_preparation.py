@@ -1,7 +1,7 @@
 """Turns the tablets' archives into a sortie's checkpoint, plan and disks. No tablet is running."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -17,6 +17,7 @@ from tilemesh.nodes.tablet.sortie_start import build_checkpoint, has_views, prep
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_distance, get_station
+from tilemesh.replication.checkpoint.history import RebuiltTile
 from tilemesh.replication.checkpoint.records import (
     Origin,
     TileCheckpoint,
@@ -38,23 +39,17 @@ def prepare_sortie(
     mission: Mission,
     tablet_ids: Collection[int],
     source_ids: Collection[int],
-    now: float,
     *,
     load_s: float = math.inf,
     allows_blank: bool = True,
-) -> None:
-    """Complete `mission.plan`, and prepare the disks of `tablet_ids` and of the drones.
+) -> dict[int, list[RebuiltTile]]:
+    """Complete `mission.plan`, prepare the drones' disks, and return the checkpoint of each tablet.
 
     The most advanced of `source_ids` has `load_s` to load its checkpoint onto the replicas.
     """
-    plan = mission.plan
-
-    def open_disk(node_id: int) -> closing[SqliteDisk]:
-        return closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=False))
-
-    rebuilt, has_map = {}, False
+    plan, rebuilt, has_map = mission.plan, {}, False
     for node_id in tablet_ids:
-        with open_disk(node_id) as disk:
+        with _open_tablet_disk(mission, node_id) as disk:
             rebuilt[node_id] = tiles = build_checkpoint(disk, plan)
             has_map |= any(tile.checkpoint.snapshot for tile in tiles) or has_views(disk)
     if not (has_map or allows_blank):
@@ -79,9 +74,6 @@ def prepare_sortie(
         camera = Camera(sensor.range_m, math.atan(sensor.height / 2 / sensor.focal_length_pixels))
         sortie = replace(sortie, briefing=create_briefing(plan, views, camera))
     mission.plan = plan = replace(plan, sortie=sortie)
-    for node_id, tiles in rebuilt.items():
-        with open_disk(node_id) as disk:
-            prepare_tablet(disk, node_id, mission.get_node_plan(node_id, now), tiles, now)
     mission.create_node_disks(
         [n for n in plan.drone_ids if mission.names[n] not in mission.destroyed_names]
     )
@@ -89,6 +81,18 @@ def prepare_sortie(
     max_bytes = min(load_bytes, _MAX_FLASH_FRACTION * plan.flash_bytes)
     for node_id in plan.replica_ids:
         _load_replica(mission.get_database_path(node_id), plan, node_id, loaded, max_bytes)
+    return rebuilt
+
+
+def prepare_tablets(mission: Mission, rebuilt: Mapping[int, list[RebuiltTile]], now: float) -> None:
+    """From here on, their disks have the sortie's first versions, so it must not be abandoned."""
+    for node_id, tiles in rebuilt.items():
+        with _open_tablet_disk(mission, node_id) as disk:
+            prepare_tablet(disk, node_id, mission.get_node_plan(node_id, now), tiles, now)
+
+
+def _open_tablet_disk(mission: Mission, node_id: int) -> closing[SqliteDisk]:
+    return closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=True))
 
 
 def _load_replica(

@@ -23,7 +23,7 @@ from tilemesh.runtime.disk import open_node_file
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.records import RunRecord, ShutdownRecord
-from tilemesh.runtime.sortie_preparation import prepare_sortie
+from tilemesh.runtime.sortie_preparation import prepare_sortie, prepare_tablets
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
@@ -57,7 +57,8 @@ def fly_sorties(
             plan, tablet_ids = mission.plan, _list_running_tablets(mission)
             source_ids = [n for n in tablet_ids if plan.get_start_position(n) == plan.entrance]
             load_s = mission.start_s - earlier.world.launch.idle_s
-            prepare_sortie(mission, tablet_ids, source_ids, mission.start_s, load_s=load_s)
+            rebuilt = prepare_sortie(mission, tablet_ids, source_ids, load_s=load_s)
+            prepare_tablets(mission, rebuilt, mission.start_s)
             mission.directory.write_plan(mission.plan)
         except KeyboardInterrupt:
             record = replace(record, end_reason="interrupted", valid=False)

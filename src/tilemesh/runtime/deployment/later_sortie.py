@@ -14,6 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
 
+import msgspec
 from msgspec.structs import replace
 
 from tilemesh.nodes.tablet.sortie_start import build_checkpoint, prepare_tablet
@@ -30,11 +31,11 @@ from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_files import lock_node_files
 from tilemesh.runtime.options import DEFAULT_OPTIONS
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.sortie_preparation import prepare_sortie
+from tilemesh.runtime.sortie_preparation import prepare_sortie, prepare_tablets
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.launches import list_launches
+from tilemesh.scenario.loader import parse_scenario
 from tilemesh.scenario.schema import Scenario, SortieSection
-from tilemesh.scenario.validation import validate_scenario
 from tilemesh.world.world import World
 
 _MIN_JOINED_S: Final = 30.0
@@ -88,8 +89,7 @@ class SiteDirectory:
             self._check_joining(section, at_s, busy_until_s - now)
             section = replace(section, replicas=0)
         scenario = replace(scenario, sorties=(*scenario.sorties, replace(section, at_s=at_s)))
-        validate_scenario(scenario)
-        return scenario
+        return parse_scenario(msgspec.to_builtins(scenario))
 
     def _check_joining(self, section: SortieSection, at_s: float, wait_s: float) -> None:
         """A device has one id, so its sortie either only joins or only has logs of its own."""
@@ -126,9 +126,8 @@ class SiteDirectory:
             if plan.sortie.has_logs:
                 for name in plan.list_names(plan.drone_ids):  # Left by an attempt that failed.
                     shutil.rmtree(self.directory.get_node_directory(name), ignore_errors=True)
-                now = self.read_time()
                 mission = Mission(world, plan, self.directory.path, DEFAULT_OPTIONS)
-                prepare_sortie(mission, tablet_ids, tablet_ids, now, allows_blank=allows_blank)
+                rebuilt = prepare_sortie(mission, tablet_ids, tablet_ids, allows_blank=allows_blank)
                 plan = mission.plan
             output.create(scenario, self.directory.read_plan().list_sorties()[0])
             output.stamp_plan(plan)
@@ -138,6 +137,8 @@ class SiteDirectory:
             drone_ids = mesh_plan.drone_ids[-plan.drone_count :]
             self._export_drones(output, mesh_plan, drone_ids)
             write_configs(output, mesh_plan, config)
+            if plan.sortie.has_logs:  # A failure to write `output` must not change a tablet.
+                prepare_tablets(mission, rebuilt, self.read_time())
             self._copy_plans(output)
         return PreparedSortie(number, plan.sortie.launch_s, mesh_plan, config, drone_ids)
 
