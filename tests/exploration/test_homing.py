@@ -1,5 +1,6 @@
 """Drones fly home on an order, and before their battery or their radio ends."""
 
+from testbed.exploration.buildings import SITES
 from testbed.exploration.flights import (
     are_all_home,
     fly_until,
@@ -13,6 +14,7 @@ from tilemesh.exploration.frontiers.survey import FrontierSurvey
 from tilemesh.protocol.flight_order import FlightOrder
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.replication.archive.deadline import compute_closing_time
+from tilemesh.world.world import build_world
 
 RELAYS = ("swarm.drones=10", "swarm.replicas=6")
 
@@ -42,6 +44,14 @@ def test_drones_get_home_although_a_floor_has_collapsed_behind_them():
     swarm.issue_order(FlightOrder.RETURN)
     fly_until(swarm, lambda: are_all_home(swarm), 200)
     assert len(list_returned(swarm)) == 10
+
+
+def test_drones_that_land_down_the_stairs_beside_the_entrance_find_a_site_on_its_floor(tmp_path):
+    swarm = Swarm(build_world(SITES["home"](2).load_scenario(tmp_path, "seed=2")))
+    swarm.run_until(lambda: False, 30)
+    swarm.issue_order(FlightOrder.RETURN)
+    fly_until(swarm, lambda: are_all_home(swarm), 150)
+    assert len(list_returned(swarm)) == swarm.plan.drone_count
 
 
 def test_all_are_home_before_the_radios_stop_and_the_entrance_floor_stays_until_the_closing():

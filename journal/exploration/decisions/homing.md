@@ -35,18 +35,20 @@ The first guess was that the trail, a way known to exist, would be both safer an
 a steep passage cannot be retraced downward unseen. The direct way is the default, and the trail is the fallback after 30 m without progress. With a collapse of the middle floor
 6 s after the recall, 480 of 480 drones came home on 20 new seeds, none collided, and 3 needed more than their reserve.
 
+In a home whose entrance is above the basement stairs, half of the drones landed in the basement, took off and landed there again, without end. A later landing now needs ground that the drone has seen.
+
 ## When to leave
 
 | Question | Choice | Why |
 |---|---|---|
 | Fly home as soon as the battery is down to the reserve? | No, land and wait | Time on the ground is free, the evidence is delivered from where its shard is, and the operator keeps scouts on the top floors |
-| Keep the reserve always? | Only after the tablet's first permit, and never against a task | A top scout of `field` needs 130 s out and a reserve of 205 s, of 420. One of `field-1000` cannot return at all. Before the permit nothing changes, so the usable map cannot be delayed |
+| Keep the reserve always? | Only after the tablet's first permit, and never against a task | A top scout of `field` needs 130 s out and a reserve of 205 s, of 420. One of `field-1000` cannot return at all. Before the first permit, no flight changes |
 | Let relays leave by what they hear? | On a recall only | The wave is serial: 260 s on the tower, against 121 s for the longest flight. No drone lost its uplink in any run. At the end of a sortie, each relay goes by the clock instead |
 | Map on the last flight home? | No | Nothing seen after the closing time can be saved, and a scout without new frames writes all that it holds |
 | Let all relays leave in time to arrive? | Not those on the tablets' floors | A tablet at another entrance would never hear that the logs are final |
 
 One sortie of `incident-demo` with drift (0.02 m per root second, 1 degree a minute), two destroyed drones and a collapse during the return: 22 of 24 came home, none collided, no sample
-was shed or left in a scout, and no acknowledged delta was lost.
+was shed or left in a scout, and no acknowledged delta was lost. Two sorties of it as packaged (seed 11): 22 and 24 of 24, with two destroyed in the first.
 
 ## What remains
 

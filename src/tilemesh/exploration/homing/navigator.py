@@ -70,7 +70,7 @@ class HomingNavigator(Navigator):
 
     def handle_frame(self, now: float, frame: SensorFrame) -> Command | None:
         position = tuple(frame.position.tolist())
-        if self._route and self.is_flying and self._route.has_arrived(position):
+        if self._route and self.is_flying and self._route.check_landing(position):
             return self._land(position)
         return super().handle_frame(now, frame)
 
@@ -138,7 +138,7 @@ class HomingNavigator(Navigator):
             return None if can_fly else self._land(position)
         if self.is_relay:  # One that cannot arrive is of more use where it is.
             can_fly &= min(left_s, state.remaining_s) > self._estimate_flight_s(position)
-        if can_fly and not is_home(plan, position):
+        if can_fly and not (is_home(plan, position) or (self._route and self._route.has_failed)):
             return self._take_off(now, position, state)
         return None
 
