@@ -67,6 +67,14 @@ def test_earlier_part_of_a_hole_is_left_out_of_later_changes(monkeypatch):
     assert areas_m2 == {0: [6.25], 60: [4], 100: []}
 
 
+def test_tile_whose_surface_was_mostly_unknown_was_not_mapped(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0))
+    first = next(view.data for view in log._archive.list_views(0) if view.tile == 1)
+    first[2:] = CELL_UNKNOWN
+    log.list_changes(Snapshot(30, {}, None))
+    assert log.list_mapped_tiles(20, 20) - log.list_mapped_tiles(20, 30) == {1}
+
+
 def test_debris_where_an_obstacle_has_gone_is_a_change(monkeypatch):
     log = create_log(monkeypatch, (30, 1, 0), (60, 1, 0), (90, 1, 0))
     for view in log._archive.list_views(0)[1::2]:

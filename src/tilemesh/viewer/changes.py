@@ -11,11 +11,13 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.cell_history import CellHistory
 from tilemesh.nodes.tablet.changes import Change, find_changes
 from tilemesh.nodes.tablet.store import StoredView, SwarmStatus
-from tilemesh.protocol.geometry import CELL_OCCUPIED
+from tilemesh.protocol.geometry import CELL_OCCUPIED, CELL_UNKNOWN
 from tilemesh.viewer.archive import MapArchive, Snapshot
 
 __all__ = ["Change", "ChangeLog"]
 
+_MAX_UNKNOWN_SHARE: Final = 0.15
+"""As much as an observation time may leave out of a tile's surface."""
 _BLANK_STATE: Final = -math.inf, CellHistory.create_blank()
 
 
@@ -53,14 +55,20 @@ class ChangeLog:
                 changes[since_s] = self._find_changes(snapshot.t, status, since_s)
             return changes[since_s]
 
-    def list_mapped_tiles(self, at_s: float) -> set[int]:
-        """Return the tiles with surface at `at_s`, among the views that `list_changes` has read."""
+    def list_mapped_tiles(self, at_s: float, later_s: float) -> set[int]:
+        """Return the tiles that had surface at `at_s`, and few unknown cells that have it later.
+
+        It covers the views that `list_changes` has read.
+        """
+
+        def is_mapped(history: _TileHistory) -> bool:
+            cells, later_cells = (history.find_state(t).cells for t in (at_s, later_s))
+            was_unknown = cells[later_cells == CELL_OCCUPIED] == CELL_UNKNOWN
+            is_known = was_unknown.sum() <= _MAX_UNKNOWN_SHARE * was_unknown.size
+            return bool(is_known and (cells == CELL_OCCUPIED).any())
+
         with self._lock:
-            return {
-                tile
-                for tile, history in self._histories.items()
-                if (history.find_state(at_s).cells == CELL_OCCUPIED).any()
-            }
+            return {tile for tile, history in self._histories.items() if is_mapped(history)}
 
     def _record_view(self, view: StoredView) -> None:
         self._sequence = view.sequence

@@ -19,7 +19,7 @@ class FloorCoverage:
     tile_count: int
     """The tiles that have surface on this floor."""
     uncompared_tiles: list[int]
-    """Those of them that were not mapped by the earlier sortie, or not observed since."""
+    """Those of them that the earlier sortie had not mostly mapped, or that are unobserved since."""
     uncompared_floor_m2: float
     """Floor in the other tiles that has not been observed since either."""
 
@@ -45,7 +45,7 @@ def compare_with_sortie(tablet_map: TabletMap, snapshot: Snapshot, number: int) 
     # Another tablet may have found changes in sorties that this one has missed.
     since_s = tablet_map.archive.read_status_time(next_starts_s[number]) or 0.0
     changes = tablet_map.list_changes(snapshot, since_s)
-    earlier_tiles = tablet_map.changes.list_mapped_tiles(since_s)
+    earlier_tiles = tablet_map.changes.list_mapped_tiles(since_s, snapshot.t)
     times = ObservationTimes(tablet_map.layout, snapshot)
     # The sortie may have gone on after `since_s`, and its own sightings compare nothing.
     later_s = next_starts_s[number]
