@@ -87,9 +87,15 @@ def test_finer_thermal_image_gives_the_same_report(factor):
     assert approach_boxes(PEOPLE["flat"], enlarge_image) == approach_boxes(PEOPLE["flat"])
 
 
-def test_depth_only_sensor_finds_a_flat_figure():
-    reports, _ = approach_boxes(create_lying_person(0.01, colors=(110, 110)), remove_color)
-    assert len(reports) == 1
+def test_flat_figure_is_found_where_colour_cannot_tell():
+    boxes = [*create_lying_person(0.01, colors=(110, 110)), WALL]
+    assert len(approach_boxes(boxes)[0]) == len(approach_boxes(boxes, remove_color)[0]) == 1
+
+
+def test_floor_under_a_rejected_warm_patch_is_not_searched():
+    tile = ROOM_GRID.find_nearest_tile((4.1, 0.1, 0))
+    cells = [approach_boxes(OBJECTS[name])[1][tile] for name in ("nothing", "puddle")]
+    assert [convert_to_mask(item)[0] for item in cells] == [True, False]
 
 
 def remove_color(frame):

@@ -64,6 +64,11 @@ have shown that, so the benchmark also flies once at 200 solid people in four po
 
 These rows have a threshold of 0.3. A bonnet at a grazing angle is one row of pixels with a drop on both sides, which looks solid. On 200 new scenes, the final values find 94, 88, 100 and 100%.
 
+## A wrong answer: plain shading
+
+A tester found no figure listed in a building without textures, while its floor counted as searched. Any colour in the frame had switched the colour cues on, and those figures are visible only
+in heat, as a person in the dark is. A missing outline now counts against a patch only if the image has texture, and floor within 0.9 m of any warm region is not searched by that frame.
+
 ## The roofline
 
 On the tuning flights, 97% of the figures fill four pixels in some frame, and the worst fills 2.9. So the flight limits recall as much as the detector does: scouts explore for geometry, which they see

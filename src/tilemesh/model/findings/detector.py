@@ -38,6 +38,7 @@ _DETECTION_DEPTH_QUANTILE: Final = 0.3
 _PICTURE_RADIUS_M: Final = 1.1
 _MAX_SEARCH_PIXEL_M2: Final = 0.1
 """A third of a body fills over two such pixels."""
+_WARM_RADIUS_M: Final = 0.9
 _MIN_SEARCH_UPWARD_SHARE: Final = 0.7
 _SEARCH_OPERATIONS: Final = 60 * math.prod(pixels.SHAPE)
 
@@ -55,7 +56,6 @@ class PersonDetector:
     ) -> None:
         self._grid, self._drone, self._charge_operations = grid, drone, charge_operations
         self._entries: list[_Entry] = []
-        self._has_color = False
 
     @property
     def nbytes(self) -> int:
@@ -83,10 +83,12 @@ class PersonDetector:
         if frame.thermal is not None:
             self._charge_operations(4 * frame.thermal.size)
             image = pixels.resample_image(frame.thermal)
-            self._has_color = self._has_color or bool(np.ptp(frame.color[::4, ::4], (0, 1)).any())
             for region in find_warm_regions(frame, image, geometry, self._charge_operations):
                 self._select_track(now, region.position).add_region(now, region)
-            # A body has no contrast on a warm surface, and a rejected object may hide one.
+                # It may be a person whom the cues reject.
+                distances_m = np.linalg.norm(geometry.points - region.position, axis=2)
+                is_searched &= distances_m > _WARM_RADIUS_M
+            # A body has no contrast on a warm surface.
             is_searched &= (image < MIN_BODY_C) | (frame.detections is not None)
         detections = sorted(frame.detections or (), key=lambda detection: -detection.confidence)
         for detection in detections[:_MAX_DETECTION_COUNT]:
@@ -103,7 +105,7 @@ class PersonDetector:
             if not (is_quiet or now - entry.unjudged_at >= _MAX_WAIT_S):
                 continue
             self._charge_operations(_TRACK_OPERATIONS)
-            entry.unjudged_at, confidence = math.inf, track.compute_confidence(self._has_color)
+            entry.unjudged_at, confidence = math.inf, track.compute_confidence()
             is_new = track.pixel_count >= _REPORT_GROWTH * entry.reported_pixel_count
             if confidence >= MIN_CONFIDENCE and is_new:
                 entry.reported_pixel_count = track.pixel_count

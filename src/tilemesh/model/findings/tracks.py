@@ -27,7 +27,6 @@ _PLANE_SHARE: Final = 0.55, 0.8
 _OUTLINE_SHARE: Final = 0.1, 0.35
 _ASPECT_RATIO: Final = 0.15, 0.35
 _COLOR_SPREAD: Final = 0.0, 16.0
-_COLORLESS_FACTOR: Final = 0.8
 _DETECTION_PIXEL_COUNT: Final = 4.0
 """The weight of a driver's detection in the position."""
 
@@ -64,7 +63,7 @@ class Track:
         self._add_view(now, position, _DETECTION_PIXEL_COUNT)
         self._driver_confidence = max(self._driver_confidence, confidence)
 
-    def compute_confidence(self, has_color: bool) -> float:
+    def compute_confidence(self) -> float:
         if not self._region_pixel_count:
             return self._driver_confidence
         cues = SurfaceCues(*(self._cue_sums / self._region_pixel_count).tolist())
@@ -75,11 +74,7 @@ class Track:
         # A body that is flush with debris lies level, has an outline and colours, and is no pipe.
         flat = _ramp(cues.upward_share, _UPWARD_SHARE) * _ramp(cues.plane_share, _PLANE_SHARE)
         flat *= _ramp(width_m / length_m, _ASPECT_RATIO)
-        if has_color:
-            flat *= _ramp(cues.outline_share, _OUTLINE_SHARE)
-            flat *= _ramp(cues.color_spread, _COLOR_SPREAD)
-        else:
-            flat *= _COLORLESS_FACTOR
+        flat *= _ramp(cues.outline_share, _OUTLINE_SHARE) * _ramp(cues.color_spread, _COLOR_SPREAD)
         body = _ramp(self.peak_c, _BODY_C)
         confidence = max(body * solid, max(body, _ramp(self._contrast_k, _CONTRAST_K)) * flat)
         confidence *= _ramp(self.peak_c, _HOT_C) * _ramp(self._region_pixel_count, _PIXEL_COUNT)

@@ -44,6 +44,9 @@ _MAX_LINKED_PIXEL_COUNT: Final = 64
 _MAX_SHADE: Final = 1.25
 _MAX_HUE_DISTANCE: Final = 0.12
 """A darker or slightly lighter colour of the surroundings' hue is a stain, or no object at all."""
+_PLAIN_STEP: Final = 2
+_MIN_TEXTURED_SHARE: Final = 0.3
+"""Of the pixels, that differ from their neighbour by more than that step."""
 _SEARCH_OPERATIONS: Final = 40 * SHAPE[0] * SHAPE[1]
 _BACKGROUND_OPERATIONS: Final = 30 * (2 * _WINDOW_PIXELS + 1) ** 2
 _REGION_OPERATIONS: Final = 200_000
@@ -193,7 +196,7 @@ def _measure_region(
     is_flush = np.quantile(steps_m[is_near], 0.7, axis=1) < _FLUSH_TOLERANCE_M
     is_plane = np.abs(depths_m - np.median(depths_m[is_near])) < 2 * _PLANE_TOLERANCE_M
     ring_colors = sample_colors(frame, is_ring)[is_plane | ~is_plane.any()]
-    color_cues = _compare_colors(sample_colors(frame, is_region), shares, ring_colors)
+    color_cues = _compare_colors(frame, sample_colors(frame, is_region), shares, ring_colors)
     return WarmRegion(
         tuple(center.tolist()),
         points,
@@ -205,9 +208,22 @@ def _measure_region(
     )
 
 
-def _compare_colors(colors: Floats, shares: Floats, ring_colors: Floats) -> tuple[float, float]:
-    """Return `SurfaceCues.outline_share` and `color_spread`."""
+def _has_texture(frame: SensorFrame) -> bool:
+    """A dark room, a depth-only sensor and plain shading have none."""
+    step = 1 + frame.depth.shape[1] // 128
+    colors, depth = frame.color[::step, ::step].astype(np.int16), frame.depth[::step, ::step]
+    steps = np.abs(np.diff(colors, axis=1)).max(axis=2)[np.isfinite(depth[:, 1:])]
+    return bool(np.count_nonzero(steps > _PLAIN_STEP) > _MIN_TEXTURED_SHARE * len(steps))
+
+
+def _compare_colors(
+    frame: SensorFrame, colors: Floats, shares: Floats, ring_colors: Floats
+) -> tuple[float, float]:
+    """Return `SurfaceCues.outline_share` and `color_spread`; the highest if colour cannot tell."""
     base = np.median(ring_colors, axis=(0, 1)) + 1
+    is_same = np.abs(colors + 1 - base).max(axis=2) <= _PLAIN_STEP
+    if np.average(is_same.mean(axis=1), weights=shares) > 0.5 and not _has_texture(frame):
+        return 1.0, 255.0
     shades = colors @ base / (base @ base)
     hues = np.linalg.norm(colors - shades[..., None] * base, axis=2) / np.linalg.norm(base)
     is_outline = (hues > _MAX_HUE_DISTANCE) | (shades > _MAX_SHADE)
