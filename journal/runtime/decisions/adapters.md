@@ -59,6 +59,7 @@ The code changed between them, and other work shared the host.
 | Duplex, 8, 1 | not by 245 | 1% | 0 | 0 | The second flat was never entered. The simulator did no better on seeds 2 and 4, and took 120 and 110 s on 1 and 3 |
 | Duplex, 12, 3 | 115 | 35% | 0 | 0 | |
 | Duplex, 10, 11 and 12 | not by 205 | 27%, 42% | 0 | 0 | Nor was the simulator |
+| Duplex, 8, 12 | not by 195 | 1% | 0 | 0 | After a fix of the search for doors. Recall 90% and 83% |
 | Fire station, 10, 1 | 120 | 2% | 0 | 2 | |
 | Fire station, 10, 11 and 12 | 125; not by 175 | 16%, 56% | 0 | 1, 3 | The physics waited for any image over 0.1 s late |
 | Fire station, 10, 12 | 110 | 6% | 0 | 2 | With 0.2 s, and geoms split by position |
