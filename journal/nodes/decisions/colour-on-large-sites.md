@@ -39,13 +39,17 @@ count as geometry. That run ended with 17.0 dB at 600 s.
 | With a permit, refinements always get half of the budget, and geometry a quarter | 69 to 148 kB of refinements in 20 s, against 1 to 40 |
 | The smallest gains become due in steps of 96 s | They had gone three to a batch. Not measured alone |
 
+Together they gave a legible map at 240 s, and 18.4 dB with 98% of the targets at 480 s. The run above had 240 s too, and 17.0 dB at 600 s. Without any of this, the map was legible at 235 s,
+and had 15.0 dB and 92% at 300 s. So the gain is modest: flying scouts still lose their features within 40 s of the permit, and the feed's delay still reaches 10 s then.
+
 ## What did not work
 
 - **Reading mapped tiles sooner,** to free the 100 kB that their samples hold. It made 6,200 reads in 20 s, the feed's delay rose to 13 s and its intake fell to 2 kB/s. The features were still dropped.
 - **Verdicts that are due together.** A packet still had 1.5 reads.
 - **A pause on the ground** (`experiments/upload_pause.patch`). A scout with over 60 s of unsent textures verifies nothing, and lands for up to 150 s unless it has a task.
   Bulk deltas reached 650 kB by 360 s, against 345 kB, and the feed's delay was 1 to 2 s. But the tablet's tasks kept half of the scouts flying for the first minute, and those still lost
-  their features. Verified floor came 150 s later. Rescuers walk on that floor, so we did not trade it for colour that is still not detailed.
+  their features. Verified floor came 150 s later. Rescuers walk on that floor, so we did not trade it for colour that was, by its bytes, half of what is needed.
+  That run timed out before it was scored.
 
 ## What stands in the way
 

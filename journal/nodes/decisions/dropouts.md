@@ -225,3 +225,18 @@ A reduced mission has 4 floors, 16 replicas, 4 sweeping and 42 hotspot scouts. O
 The members of the other two shards used 94% and 74%. The last has a member on floor 8, whose scouts are out of range, so
 another seed may be invalid. Followers that send the bases would move load to that member; this was not tried.
 The drain was not measured without these changes.
+
+## Redundant writes yield to any backlog
+
+Only a scout with a backlog deferred its own redundant writes, while 150 others kept the radios full. Now its position report has a flag, the tablet announces that to all, and each scout then
+pauses its redundant writes for six times as long as they took. Plain colour waits too. A fixed pause of 15 or 60 s failed the test that a scout resumes within 10 s on an idle mesh.
+
+`pollard-dropout`, simulated to 505 s, one run on seed 3101. The earlier figures are of older code and other seeds.
+
+| After the return, s | 0 | 20 to 30 | 50 to 60 | 80 to 90 | 100 to 105 |
+|---|---|---|---|---|---|
+| Backlogs, MB | 21.5 | 10.1 | 3.6 | 1.5 | 0.8 |
+| Earlier | 20 to 22 | | 7.3 | | 5.2 |
+| Scouts that still have one | 40 | 40 | 38 | 30 | 22 |
+
+**The 90 s are still missed.** The rest halves every 20 s; which tiles it holds is not traced. The run timed out while it was scored, so it has no `backlog_recall` and no audit.
