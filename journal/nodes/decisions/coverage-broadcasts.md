@@ -52,3 +52,12 @@ With the broadcasts, on seeds 3203 and 3206, flown to 200 s:
 The guess was wrong. Shorter waits gain 6 to 9 s on the floors that are mapped first, while the air is free, and lose 10 to 35 s on the floors that decide. Those are
 mapped together, by 70 scouts, while their shards still elect leaders and move members. A radio's mean use hides this: a relay that is away on a session channel, or
 whose channel is taken, is not busy but cannot be reached. What the leaders saved at a lower price, the views then waited in the mesh: 4.2 + 1.8 s became 3.0 + 2.6 s.
+
+## The cost, and what is left
+
+On seed 3202 with the faster elections, the map was usable at 180 s and explored at 156 s, after 60,000 hops. The top three floors lagged 15 to 20 s: 6.2 s on the scout, 1.2 reading, 2.0 writing,
+3.0 on the leader and 2.7 in the mesh. The top floor's detail recall then stood at 0.849 for one more sample.
+
+**Floors 1 to 8 now lag 18 to 39 s, against 12 to 25 s.** Of the detail that had been seen when they were explored, 3 to 7% was missing 40 s later, against 2 to 4%. The likely cause is that the reads in vain
+had also carried small gains, which now wait for their price. Those floors had slack here, but one passed only 4 s before the top floor's surface did. Untried: a residual of 25 cells in place of 10, or a lower
+price for a floor that is 75 to 92% known, with a higher one before and after.
