@@ -137,6 +137,22 @@ def test_stale_pose_lands_the_drone_for_good(is_px4, change):
     assert (state.phase, state.remaining_s) == (FlightPhase.EXHAUSTED, 0)
 
 
+@each_autopilot
+@pytest.mark.parametrize("lost_type", ["EXTENDED_SYS_STATE", None], ids=["landed_state", "all"])
+def test_autopilot_that_falls_silent_just_after_arming_lands(is_px4, lost_type):
+    """Its last message says that the drone is on the ground."""
+    (flight := VirtualFlight(is_px4)).run_for(8)
+    flight.guidance.set_waypoint(ABOVE_ORIGIN, 0.0)
+    while not flight.guidance.vehicle.is_armed:
+        flight.run_for(0.05)
+    flight.downlink.filter_message = lambda message: (
+        None if lost_type in (None, message.get_type()) else message
+    )
+    flight.run_for(30)
+    assert "no new" in flight.guidance.failure
+    assert not flight.autopilot.is_armed
+
+
 def test_estimator_without_a_position_lands_the_drone():
     flight = take_off()
     flags = mavlink.ESTIMATOR_ATTITUDE | mavlink.ESTIMATOR_PRED_POS_HORIZ_REL

@@ -210,7 +210,7 @@ class Guidance:
             # Until a later heartbeat, a command to arm may have taken effect.
             if vehicle.received_at["HEARTBEAT"] > self._stage_at + 2 * _COMMAND_INTERVAL_S:
                 self._enter_stage(Stage.GROUNDED)
-        elif not vehicle.is_airborne:
+        elif not (vehicle.is_airborne or self.describe_silence()):  # A silent one may have climbed.
             self._repeat_command(mavlink.MAV_CMD_COMPONENT_ARM_DISARM, 0)
         elif vehicle.is_in_control_mode:
             # NaN keeps the yaw and the position.
