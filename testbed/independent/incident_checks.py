@@ -112,16 +112,17 @@ def check_last_sortie_has_each_delta_once(observations):
 
 
 def check_every_sortie_writes(observations):
-    """Acknowledgements name the one sortie whose logs are open. Each sortie's scouts get some."""
-    numbers = set()
+    """Acknowledgements name the one sortie whose logs are open. Each team and log gets some."""
+    author_numbers, log_numbers = set(), set()
     for ack in observations.select_events("ack"):
         drone_number = int(ack["node"].rpartition("-")[2])
-        numbers.add(sum(s.drone_offset < drone_number for s in observations.sorties) - 1)
-        numbers.add(number := find_open_sortie(observations, ack["t"]))
+        author_numbers.add(sum(s.drone_offset < drone_number for s in observations.sorties) - 1)
+        log_numbers.add(number := find_open_sortie(observations, ack["t"]))
         if find_sortie_number(observations, ack["version"]) != number:
             yield f"{ack} names a version of another sortie than {number}"
-    for number in sorted({*range(len(observations.sorties))} - numbers):
-        yield f"sortie {number} has no acknowledged delta"
+    for number, sortie in enumerate(observations.sorties):
+        if number not in author_numbers or (sortie.has_logs and number not in log_numbers):
+            yield f"sortie {number} has no acknowledged delta"
 
 
 def check_tablets_archive_last_sortie(observations):

@@ -35,6 +35,8 @@ class Incident(Example):
             "submit_d": create_submit(1020, "d", base_version),
             "ack_d": create_record(1030, "ack", delta="d", version=base_version + 1),
         }
+        for key in "later_read", "submit_d", "ack_d":
+            self.history[key]["node"] = "scout-104"
         for name in TABLETS:
             self.log.append(create_entry(name, base_version, "c") | {"base_version": 1})
             self.log.append(create_entry(name, base_version + 1, "d"))
