@@ -2,6 +2,7 @@
 
 import random
 import tracemalloc
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from testbed.exploration.coverage import Coverage
 from testbed.exploration.flights import fly_until
 from testbed.exploration.swarm import Swarm
 from testbed.exploration.worlds import create_plan, create_world
+from tilemesh.exploration.frontiers import survey
 from tilemesh.exploration.frontiers.cells import EDGE
 from tilemesh.exploration.frontiers.router import CellRouter
 from tilemesh.exploration.navigator import Navigator
@@ -80,9 +82,34 @@ def test_last_scout_finds_the_second_flat_after_a_fault(tmp_path, fault):
     assert Coverage(swarm).fly_until_explored(timeout_s=150)
 
 
-def test_door_searcher_that_starts_indoors_leaves_once_no_room_is_left(tmp_path):
-    swarm = create_swarm(create_two_flats(), tmp_path, "building.entrance=[1, 6, 1.25]")
-    assert Coverage(swarm).fly_until_explored(timeout_s=120)
+def test_door_searcher_that_starts_indoors_leaves_once_no_room_is_left(tmp_path, monkeypatch):
+    """A scout without major work would verify floor, and here leaves the swarm."""
+    monkeypatch.setattr(survey, "_MAJOR_TIMEOUT_S", 14)
+    swarm = create_swarm(create_two_flats(), tmp_path, "building.entrance=[1, 8, 1.25]")
+
+    def has_entered_second_flat():
+        scouts = [n for n in swarm.list_drones() if n.navigation.navigator and not n.is_relay]
+        for node in scouts:
+            if swarm.t > 15 and not node.navigation.navigator._survey.has_major_work:
+                del swarm.nodes[node.node_id]
+        positions = (node.get_position() for node in scouts)
+        return any(2 < x < 4 and 0 < y < 9 and z < 2.7 for x, y, z in positions)
+
+    fly_until(swarm, has_entered_second_flat, timeout_s=120)
+
+
+def test_scouts_that_verify_floor_help_to_explore_rooms_that_are_open(tmp_path, monkeypatch):
+    """Every scout has floor to verify, and would hover for it."""
+    hovering_survey = SimpleNamespace(
+        has_work=True, is_task=False, select_target=lambda *_: 0, select_turn=lambda *_: None
+    )
+    swarm = create_swarm(SITES["home"](1), tmp_path)
+    fly_until(swarm, lambda: swarm.t >= 6, timeout_s=6)
+    scouts = swarm.list_drones()[swarm.plan.replica_count :]
+    for node in scouts:
+        monkeypatch.setattr(node.navigation.navigator, "_floor_survey", hovering_survey)
+    fly_until(swarm, lambda: all(n.get_activity() == "verifying" for n in scouts), timeout_s=200)
+    assert Coverage(swarm).measure_min_recall() > 0.7
 
 
 def test_garage_gets_no_cell_map():

@@ -17,4 +17,4 @@ range as contact, and searches until it is within 50%.
 
 The bug is open. A fix must also keep the moved relays from returning to their stations.
 
-**Test.** `test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority` in `tests/exploration/test_contact.py`, an expected failure on one seed.
+**Test.** `test_majority_with_a_marginal_link_to_the_tablet_joins_the_minority` in `tests/exploration/test_contact.py`, an expected failure where floor 2 does not hear the entrance. The test sets those two links, so it depends on no landing site.

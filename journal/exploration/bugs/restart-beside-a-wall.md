@@ -10,3 +10,6 @@ landing site. After a restart or a corrected pose, a wall can be 0.2 m away and 
 own, so it now also keeps the occupied voxels. None of 933 restarts then ended in a collision. Each costs 2 s of flight.
 
 **Test.** `test_scouts_that_restart_in_flight_hit_no_surface_beside_them`.
+
+**The same after a collapse.** A slab fell 0.2 m below a drone, whose map was then cleared. After 4 s it assumed its own voxels to be free, moved down to their corner, and hit the slab. It now rounds
+its height away from a surface that it has seen just below or above. `test_followers_stop_within_seconds_when_a_collapse_plugs_their_shaft` found it.

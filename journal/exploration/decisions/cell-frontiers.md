@@ -109,7 +109,7 @@ The slow office had two rooms left at the far end of its basement's corridor. Pr
 as pockets, and no scout crosses a building for one: without that limit, the swarm in `corridor` did not come to rest.
 
 The sample parking garage is too large for cells. On one seed it was explored at 234 s before passages and sweeps were added. After
-that, one run took 301 s, and another had 87% on two middle floors at 300 s. The cause is not traced.
+that, one run took 301 s, and another had 87% on two middle floors at 300 s. [Two policies alternated](../bugs/two-policies-alternated.md).
 
 ## Cost, and what remains
 

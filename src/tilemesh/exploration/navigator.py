@@ -326,7 +326,7 @@ class Navigator:
         if self._search.is_active or seeks_map:
             return self._trail.select_target(pilot, now, tree)
         if self._station is None:
-            self._is_verifying = self._has_floor
+            self._is_verifying = self._has_floor and not self._prefers_rooms(pilot, now)
             survey = self._floor_survey if self._is_verifying else self._survey
             assert survey is not None
             return survey.select_target(pilot, now, tree)
@@ -334,6 +334,12 @@ class Navigator:
             self._station = self._move_into_sight(pilot, tree, self._station)
             self._approach = StationApproach(self._plan, grid, now, self._waypoint, self._station)
         return self._approach.select_target(pilot, now, tree)
+
+    def _prefers_rooms(self, pilot: Pilot, now: float) -> bool:
+        """Rooms that open up interrupt a verification, unless the operator has asked for it."""
+        return (
+            not self.has_task and self._survey is not None and self._survey.check_rooms(pilot, now)
+        )
 
     def _move_into_sight(self, pilot: Pilot, tree: Records, station: Vector) -> Vector:
         """Move the end of a search to the corner that had ended the link."""

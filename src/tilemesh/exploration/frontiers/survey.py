@@ -33,8 +33,9 @@ from tilemesh.protocol.mission import MissionPlan
 _WEIGHTS: Final = Weights()
 _DOOR_SEARCH_START_M: Final = 8.0
 """A door searcher needs this flight to tell whether the building has an outer wall."""
-_DOOR_SEARCH_DELAY_S: Final = 12.0
-"""Without a room to explore, before a search resumes. One may yet open up behind the last door."""
+_ROOM_TIMEOUT_S: Final = 12.0
+"""Without a room to explore, before a scout resumes a door search or a verification."""
+_ROOM_CHECK_INTERVAL_S: Final = 5.0
 _MIN_WALL_VALUE: Final = 0.3
 _DOOR_REACH: Final = 30.0
 _DEPLOYMENT_TIMEOUT_FACTOR: Final = 1.2
@@ -83,6 +84,7 @@ class FrontierSurvey(Survey):
         self._launched_at = plan.get_launch_time_s(node_id)
         self._deployment_s = _DEPLOYMENT_TIMEOUT_FACTOR * self._transit_s + _DEPLOYMENT_MARGIN_S
         self._arrived_at, self._arrival_z, self._steered_at = math.inf, 0.0, -math.inf
+        self._checked_at = self._room_at = -math.inf
         self._unblock_count, self._speed_m_s = 0, plan.navigation.speed_m_s
         self._voxel_s = self._grid.voxel_m / self._speed_m_s
 
@@ -93,6 +95,17 @@ class FrontierSurvey(Survey):
         if self.goal is None and now >= self._idle_s:
             self._select_frontier(now, CellRouter(cells, self._own_cell, self._charge), None)
         return self.has_work
+
+    def check_rooms(self, pilot: Pilot, now: float) -> bool:
+        """Return whether a room has lately been open to explore, as after a door was found."""
+        if pilot.router and pilot.is_mapping and now >= self._checked_at + _ROOM_CHECK_INTERVAL_S:
+            self._checked_at = now
+            if (
+                self._rate_frontiers(now, pilot.router, pilot, _WEIGHTS).max_covered_value
+                >= _ROOM_VALUE
+            ):
+                self._room_at = now
+        return now < self._room_at + _ROOM_TIMEOUT_S
 
     def _start_last_resort(self, now: float) -> bool:
         """Start a cell map if the sector policy has ended with much of the box unseen."""
@@ -176,10 +189,7 @@ class FrontierSurvey(Survey):
             weights = weights._replace(cover=_RUIN_COVER_WEIGHTS)
         elif self._max_covered_value >= _ROOM_VALUE:
             weights = weights._replace(outdoor_share=_OUTDOOR_SHARE)
-        router.fill_costs()
-        scout = self._describe_scout(now, cells, pilot)
-        selection = select_frontier(cells.flags, cells.shape, router.costs, scout, weights)
-        self._charge(selection.operation_count)
+        selection = self._rate_frontiers(now, router, pilot, weights)
         if selection.max_value < _MAJOR_VALUE:
             self._give_up_near_goal(router, selection.goal)
         self._goal_cell, self.goal = selection.goal, None
@@ -196,10 +206,20 @@ class FrontierSurvey(Survey):
         cost = int(router.costs[selection.goal])
         cells.claim_cell(now, self._node_id, selection.goal, cost * self._voxel_s)
 
+    def _rate_frontiers(
+        self, now: float, router: CellRouter, pilot: Pilot | None, weights: Weights
+    ) -> Selection:
+        cells = router.cells
+        router.fill_costs()
+        scout = self._describe_scout(now, cells, pilot)
+        selection = select_frontier(cells.flags, cells.shape, router.costs, scout, weights)
+        self._charge(selection.operation_count)
+        return selection
+
     def _update_door_search(self, now: float, router: CellRouter, selection: Selection) -> None:
         """A search ends in the rooms behind a door, and resumes once no room is left to explore."""
         has_wall = selection.max_wall_value >= _MIN_WALL_VALUE
-        has_room = now < self._major_at + _DOOR_SEARCH_DELAY_S
+        has_room = now < self._major_at + _ROOM_TIMEOUT_S
         if not self._is_door_searcher:
             self._is_door_searcher = self._may_search_doors and has_wall and not has_room
             self._has_reached_wall = False
