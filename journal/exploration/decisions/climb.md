@@ -86,7 +86,15 @@ thousands of broadcasts. The other effects of this study were lost to an error i
 
 ## Result
 
-RESULT
+| Explored on the ideal mesh, s | Before | After |
+|---|---|---|
+| `field`, the six seeds, with the first form of gates | 175, 145, 142, 161, 165, 167 | 155, 151, 139, 172, 159, 158 |
+| `field`, new seeds 3211 and 3212 | 140, 155 | 140, 138 |
+| `field-hardware`, seeds 3202 and 3203, with swaps | 234, 239 | 201, 199 |
+| `field-demo`, seeds 1 to 6 | 41, 43, 36, 36, 43, 37 | 39, 44, 36, 36, 62, 35 |
+
+The mean gain on `field` is 5 s, which is about the resolution of eight seeds, and 140 s is reached only in easy buildings. Broadcasts cost 0.2 to 0.5 MB more.
+On `field`, 3 of 1,920 drones collided, against 2 of 1,920; on `field-hardware`, 3 of 480 against 2. In the tower of [passages](passages.md#safety), the collapse took 26 of 200 drones, one of them over 1 s after it.
 
 ## The roofline
 

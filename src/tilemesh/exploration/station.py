@@ -58,14 +58,7 @@ class StationApproach:
                 for s, e in zip(self._station, plan.entrance, strict=True)
             )
             self._station = x, y, self._station[2]
-        return pilot.select_transit_target(now, tree, self._find_approach_sector())
-
-    def _find_approach_sector(self) -> int:
-        """Return the station's sector, or the one above on a high floor: that clears a parapet."""
-        grid, sector = self._grid, self._grid.find_sector(self._station)
-        layer = grid.get_layer(sector)
-        is_high = layer + 1 < grid.roof_layer and not grid.has_slab[layer]
-        return sector + is_high * grid.shape[0] * grid.shape[1]
+        return pilot.select_transit_target(now, tree, grid.find_sector(self._station))
 
     def _is_near_station(self, now: float, position: Vector) -> bool:
         plan, distance_m = self._plan, math.dist(position, self._station)
