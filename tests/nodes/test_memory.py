@@ -11,6 +11,7 @@ import pytest
 
 from testbed.findings import THERMAL_OVERRIDES
 from testbed.nodes.swarm import build_small_world
+from tilemesh.localization.corrected_platform import CorrectedPlatform
 from tilemesh.localization.warm_up import load_localization_kernels
 from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.model.warm_up import load_kernels
@@ -22,12 +23,16 @@ from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, Scout
 from tilemesh.protocol.hardware import Detection
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.pose_error import PoseState
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.node_platform import NodePlatform
 
 BACKLOG_BYTES = 1_500_000
 UNACCOUNTED_BYTES = 30_000
 """Fixed objects and the libraries' free lists, which the working memory's slack covers."""
+COPIES_VOXELS = pytest.mark.xfail(
+    raises=AssertionError, reason="merging a full tile's voxels peaks 30 kB above the accounting"
+)
 LARGE_FLOORS = ("building.width_m=64", "building.depth_m=64", "swarm.speed_m_s=4")
 
 
@@ -128,6 +133,18 @@ def test_scout_accounts_for_its_texels_and_their_training():
         scout.now += 0.1
         scout.check_call(scout.node.poll)
     assert len(scout.node._appearance.store.trained_tiles) > 10
+
+
+@pytest.mark.parametrize("is_small", [False, pytest.param(True, marks=COPIES_VOXELS)])
+def test_verified_scout_accounts_for_its_floor_evidence(world, monkeypatch, is_small):
+    """A large site's floor is verified only on request, or once its map has stopped growing."""
+    monkeypatch.setattr(CorrectedPlatform, "pose_state", PoseState.VERIFIED)
+    if is_small:
+        world = build_small_world("sensor.width=64", "sensor.height=48", "swarm.drones=5")
+    scout = TracedScout(world, 80)
+    scout.sense_frames()
+    assert (len(scout.node._verification.store.pages) > 0) == is_small
+    assert scout.node._sightings._tiles
 
 
 def test_feed_state_of_a_large_shard_is_small_and_accounted_for():

@@ -21,6 +21,8 @@ from tilemesh.protocol.hardware import SensorFrame
 
 NO_FLOOR: Final = 2**32 - 1
 """The time of a cell or a square without floor."""
+_BAND_COUNT: Final = 3
+"""The rows are unprojected in this many parts, each of which fits in the working memory."""
 _RAY_COUNT: Final = 64 * 48
 FRAME_OPERATIONS: Final = 60 * _RAY_COUNT
 _MAX_DEPTH_RATIO: Final = 1.05
@@ -94,7 +96,18 @@ def find_floor_cells(grid: TileGrid, frame: SensorFrame) -> dict[int, CellSet]:
     depth = frame.depth[::step, ::step]
     other = np.roll(depth, 1, axis=1)
     is_confirmed = np.maximum(depth, other) < _MAX_DEPTH_RATIO * np.minimum(depth, other)
-    points = unproject_returns(frame, np.where(is_confirmed, depth, np.float32(0)), step)
+    bands = np.arange(len(depth))[:, None] * _BAND_COUNT // len(depth)
+    cell_sets: dict[int, CellSet] = {}
+    for band in range(_BAND_COUNT):
+        band_depth = np.where(is_confirmed & (bands == band), depth, np.float32(0))
+        for key in _list_floor_keys(grid, frame, unproject_returns(frame, band_depth, step)):
+            tile, cell = divmod(key, CELL_COUNT)
+            cell_sets[tile] = cell_sets.get(tile, 0) | 1 << cell
+    return cell_sets
+
+
+def _list_floor_keys(grid: TileGrid, frame: SensorFrame, points: NDArray[np.float64]) -> list[int]:
+    """A key is `CELL_COUNT` times the tile, plus the cell."""
     points = points[points[:, 2] < frame.position[2] - grid.cell_m]
     errors_m = _POSE_ERROR_M + _ERROR_PER_M * np.linalg.norm(points - frame.position, axis=1)
     cells = (points - grid.origin) / grid.cell_m
@@ -104,8 +117,4 @@ def find_floor_cells(grid: TileGrid, frame: SensorFrame) -> dict[int, CellSet]:
     cells = cells[((cells >= 0) & (cells < np.multiply(grid.shape, TILE_CELLS))).all(axis=1)]
     indices, cells = np.divmod(cells, TILE_CELLS)
     keys = CELL_COUNT * np.ravel_multi_index(tuple(indices.T), grid.shape, order="F")
-    cell_sets: dict[int, CellSet] = {}
-    for key in np.unique(keys + np.ravel_multi_index(tuple(cells.T), TILE_CELLS)).tolist():
-        tile, cell = divmod(key, CELL_COUNT)
-        cell_sets[tile] = cell_sets.get(tile, 0) | 1 << cell
-    return cell_sets
+    return list(np.unique(keys + np.ravel_multi_index(tuple(cells.T), TILE_CELLS)).tolist())
