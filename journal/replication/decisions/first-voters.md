@@ -91,6 +91,7 @@ One seed each, on the code of this section.
 
 | `field` | Result |
 |---|---|
+| 116-byte frames, seed 3202 | Usable at 180 s, explored at 154 s; 45 MB; acknowledgement p99 26 s |
 | 50% loss, seed 3202 | Usable at 225 s, explored at 150 s; 68 MB; acknowledgement p99 51 s. Every shard had committed by 138 s, at most 22 s after its first request |
 | One channel, seed 3202, stopped at 164 s | Only 3 of the top 28 shards had committed. Under half of the configurations arrived. The whole building carried 500 hops a second, half of what 16 channels carry at the peak, and under 900 deltas were committed |
 | Floors 4 and 5 destroyed at 110 s, seed 3203, no operator, stopped at 300 s | Top shards that had not started waited for the bridge, and committed at 179 to 242 s. Three shards beside the gap had not committed again: each needs all five remaining voters, over a bridge of two scouts that loses most packets. A fourth needs the operator. Its leader died just after it had replaced three dead witnesses, which took 31 s, and before any follower knew that the change was committed |
