@@ -45,13 +45,16 @@ Single runs of seed 2 unless noted. "Seen" and "shown" are the times at which ev
 
 ## Results
 
-`time_to_resurveyed_s` on the cut, in single runs. Seeds 1 and 12 had a radio time of 220 s. Seed 11 had the scenario's 600 s, and was flown before replicas matched their poses.
+`time_to_resurveyed_s` on the cut, in single runs. All but one had a radio time of 220 s. Seed 11 had the scenario's 600 s, and was flown before replicas matched their poses.
 
 | Seed | First sortie | Second |
 |---|---|---|
 | 1, which guided the design | 55 s | 60 s; 215 s before |
 | 11 | 60 s | 70 s |
 | 12 | 75 s | 65 s |
+| 21 | 55 s | Not by 80 s, when the run ended |
+| 22 | 80 s | Not by 80 s |
+| 23 | 60 s | 65 s |
 
 ## The roofline, and why 20% is missed
 
