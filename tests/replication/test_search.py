@@ -109,6 +109,10 @@ def test_replicas_that_are_no_voters_vouch_for_two_restarted_ones():
     assert run_seeds(5200019, 1, RevivalSearch)["revive_configuration"] > 0
 
 
+def test_only_current_member_is_elected_although_it_grants_the_pre_votes_of_two_old_disks():
+    assert run_seeds(7750019, 1, RevivalSearch)["revive_configuration"] > 0
+
+
 def test_two_old_disks_revive_no_earlier_configuration():
     assert run_seeds(0, 12, RevivalSearch)["revive_configuration"] > 8
 

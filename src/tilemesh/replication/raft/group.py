@@ -520,7 +520,9 @@ class Group:
         if not is_pre_vote:
             self._enter_term(now, term)
             self._vote, self._voted_s, self._probe_s = _CLOSED_VOTE, now, now + _VOTE_TIMEOUT_S
-        if self._election and not self._is_leader_still_silent(now):
+        # A pre-vote for another member ends each election, so a retry may have none before it.
+        is_retry = self._election or now - self._leaderless_s >= _SLOW_VOTE_TIMEOUT_S
+        if is_retry and not self._is_leader_still_silent(now):
             self._silent_leader = None
         self._election = Election(
             self._host, self.log, self._leaderless_s, self._silent_leader, is_pre_vote=is_pre_vote
