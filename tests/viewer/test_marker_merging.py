@@ -160,6 +160,17 @@ def test_both_ids_of_a_retried_marker_reach_it(stores, edited_index, index):
     assert merge_stores(*stores) == ["safe"]
 
 
+def test_tablet_that_missed_a_sortie_repeats_none_of_its_numbers(tmp_path):
+    numbers = []
+    for sortie_number in range(2):
+        (directory := tmp_path / str(sortie_number)).mkdir()
+        store = AnnotationStore(directory, None, 7 + sortie_number, sortie_number)
+        claims = store.merge_writes((), frozenset(), is_read=True)
+        store.merge_writes((), frozenset(claims), is_read=True)
+        numbers.append(store.add_marker(30, 0, (1, 1, 0), "victim", "").number)
+    assert numbers == [1, 1001]
+
+
 def test_later_of_two_markers_with_one_number_gets_another(stores):
     for t, store in enumerate(stores, 40):
         assert store.add_marker(t, 0, (1, 1, 0), "victim", store.directory.name).number == 2

@@ -442,7 +442,7 @@ def node(run_directory, open_page):
         state.client.state = ClientState({}, frozenset(writes), 0.0)
 
     client = SimpleNamespace(state=ClientState({}, frozenset(), 0.0))
-    state = SimpleNamespace(client=client, mission_id=None, boot_id=1)
+    state = SimpleNamespace(client=client, mission_id=None, boot_id=1, sortie_number=0)
     store, endpoint = AnnotationStore(run_directory / "nodes/tablet"), create_endpoint()
     arguments = store.directory, print, lambda: 0.0, endpoint.host, endpoint.port
     viewer = start_live_viewer(*arguments, operator_state=state)

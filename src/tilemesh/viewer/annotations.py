@@ -13,6 +13,7 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from tilemesh.nodes.flight_orders import ORDER_KEY, read_stored_order
+from tilemesh.nodes.tablet.people import SORTIE_NUMBER_COUNT
 from tilemesh.protocol.flight_order import IssuedOrder
 from tilemesh.protocol.geometry import Vector
 from tilemesh.replication.registers.writes import Write, Writer
@@ -68,7 +69,11 @@ class AnnotationStore:
     """Safe across threads and processes. The file is created by the first write."""
 
     def __init__(
-        self, tablet_directory: Path, mission_id: str | None = None, boot_id: int | None = None
+        self,
+        tablet_directory: Path,
+        mission_id: str | None = None,
+        boot_id: int | None = None,
+        sortie_number: int = 0,
     ) -> None:
         """Every method raises `ForeignDataError` if the file is not of `mission_id`.
 
@@ -77,7 +82,7 @@ class AnnotationStore:
         """
         self.directory = tablet_directory
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
-        self._boot_id = boot_id
+        self._boot_id, self._min_number = boot_id, SORTIE_NUMBER_COUNT * sortie_number
         self._generator = random.Random()
         self._writer = Writer(self._generator)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
@@ -272,7 +277,8 @@ class AnnotationStore:
         unnumbered_count = self._number_markers(content)
         if self._boot_id is not None and is_read:
             pool = self._get_number_pool(content)
-            pool.claim_blocks(registers, unnumbered_count, settings.min_id, self._generator)
+            min_number = max(settings.min_id, self._min_number)
+            pool.claim_blocks(registers, unnumbered_count, min_number, self._generator)
         current = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
         return current != previous
 

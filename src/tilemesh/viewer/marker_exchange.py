@@ -18,7 +18,9 @@ _logger = logging.getLogger(__name__)
 
 
 def open_annotations(directory: Path, node_state: OperatorState) -> AnnotationStore:
-    return AnnotationStore(directory, node_state.mission_id, node_state.boot_id)
+    return AnnotationStore(
+        directory, node_state.mission_id, node_state.boot_id, node_state.sortie_number
+    )
 
 
 def exchange_writes(annotations: AnnotationStore, node_state: OperatorState) -> None:

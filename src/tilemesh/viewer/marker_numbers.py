@@ -3,7 +3,8 @@
 A boot claims a block of numbers by a write that supersedes nothing. Once that write is saved, the
 tablet has read a quorum after storing it there. Of two claims of one block, at least one therefore
 sees the other, and a boot uses a block only if its claim is the sole sibling. A disk may be an old
-copy, so no boot uses the blocks of an earlier one.
+copy, so no boot uses the blocks of an earlier one. A sortie's holders start empty, and cannot show
+the claims of earlier ones, so each sortie has a range of its own.
 """
 
 import random

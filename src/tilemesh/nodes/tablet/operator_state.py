@@ -27,6 +27,7 @@ class OperatorState:
         )
         self.writer = Writer(platform.random)
         self.mission_id, self.boot_id = plan.mission_id, platform.boot_id
+        self.sortie_number = plan.sortie.number
         self.stored_writes: Mapping[bytes, Write] = {}
         """By id, the writes in the annotations' file."""
         self.stored_read_at = now

@@ -29,7 +29,7 @@ from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 
 _MAX_CANDIDATE_COUNT: Final = 999
 _FIRST_NUMBER_COUNT: Final = 100
-_SORTIE_NUMBER_COUNT: Final = 1000
+SORTIE_NUMBER_COUNT: Final = 1000
 _MAX_REPORT_COUNT: Final = 16
 _MAX_POSE_RADIUS_M: Final = 1.0
 _NUMBER_BYTES: Final = 4
@@ -56,7 +56,7 @@ class PersonCandidate(msgspec.Struct, frozen=True, array_like=True):
 
 class PersonTable:
     def __init__(self, candidates: Iterable[PersonCandidate] = (), sortie: int = 0) -> None:
-        self._min_number = max(_FIRST_NUMBER_COUNT, _SORTIE_NUMBER_COUNT * sortie)
+        self._min_number = max(_FIRST_NUMBER_COUNT, SORTIE_NUMBER_COUNT * sortie)
         self.candidates = list(candidates)
         """In the order of arrival. None is ever removed."""
         self.owns_first_numbers = False
