@@ -16,6 +16,7 @@ Fault searches, checkers and CI.
 | [restored-node-tests](decisions/restored-node-tests.md) | The same for the nodes |
 | [check-of-the-redesigns](decisions/check-of-the-redesigns.md) | An independent check of the redesigns |
 | [check-of-incidents](decisions/check-of-incidents.md) | An independent check of sorties, archives and tablets, and a second reading of two arguments |
+| [check-of-operations](decisions/check-of-operations.md) | An independent check of early votes, overlapping sorties, orders, findings and adapters, and a second reading of changed tests |
 | [ci-time](decisions/ci-time.md) | CI in 12 minutes instead of 19 |
 
 ## Bugs

@@ -31,4 +31,8 @@ the median time to the first write rose from 58 to 130 s.
 dropped most messages. That needs less control traffic, or first quorums that cross no saturated floor. `field` was not flown again on
 one channel, at 50% loss or with 1,000 drones.
 
+**An election that never began.** A pre-vote that names a silent leader is refused by all who hear that node. Only a retry of a running election dropped the name, but granting
+another member's pre-vote ends one's own. Beside two old disks that kept standing, the only current member named its restarted leader for ever. The name now also expires after 15 s.
+Seed 7750019 of `RevivalSearch` found it, and is a test.
+
 **Tests.** `tests/replication/test_slow_paths.py`, and `test_shards_answer_within_20_minutes_on_one_slow_lossy_channel`.
