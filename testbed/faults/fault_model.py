@@ -23,6 +23,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from testbed.faults.cases import FAULTS_END_S, MULTI_HOP
+from testbed.faults.destroyed_logs import DestroyedLogs
 from testbed.replication.healing import is_healed, survives_two_losses
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.faults.injector import FaultInjector
@@ -50,6 +51,7 @@ class RecordingInjector(FaultInjector):
         super().__init__(mission, simulator, mission.node_ids, simulator.control.get_leader_loads)
         self.allows_recovery, self.has_double_loss = case.allows_recovery, False
         self.recoverable_shards = set()
+        self.destroyed_logs = DestroyedLogs(simulator)
         self._simulator, self._case = simulator, case
         self._replica_ids = set(range(1, mission.plan.replica_count + 1))
 
@@ -142,6 +144,10 @@ class FieldInjector(RecordingInjector):
                 for shard, configuration in self._find_newest_configurations(node_ids).items()
                 if _exceeds_fault_model(configuration, lost_ids)
             )
+            for shard, configuration in self._find_newest_configurations(running_ids).items():
+                if lost_ids.issuperset(configuration.in_sync):
+                    for node_id in sorted(running_ids & set(configuration.in_sync)):
+                        self.destroyed_logs.save_log(shard, node_id, self._replica_ids - lost_ids)
         super()._kill_nodes(index, nodes, end_s)
 
     def _find_newest_configurations(self, node_ids):

@@ -37,7 +37,7 @@ class OnlineChecker:
     def __init__(self, mission):
         self.violations = []
         self._mission = mission
-        self.copies = CopyCounter(mission.plan, self._has_delta)
+        self.copies = CopyCounter(mission.plan, self.has_delta)
         self._logs = {}
         self._submits = {}
         self._fits = set()
@@ -75,7 +75,7 @@ class OnlineChecker:
         while self._logs:
             self._logs.popitem()[1].database.close()
 
-    def _has_delta(self, node_id, shard, delta_id):
+    def has_delta(self, node_id, shard, delta_id):
         if node_id not in self._logs:
             if not self._mission.get_database_path(node_id).exists():
                 return False

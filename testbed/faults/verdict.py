@@ -48,7 +48,10 @@ def check_case(case, output_directory=None):
         violations += _check_samples(simulator)
         violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
         if case.is_field or simulator.operator.recovered_shards:
-            violations += list_violations(load_observations(directory.path))
+            observations = load_observations(directory.path)
+            destroyed_logs = simulator.injector.destroyed_logs
+            observations.destroyed_entries = destroyed_logs.list_versions(history.acks)
+            violations += list_violations(observations)
         return Verdict(case.seed, violations, _count_events(simulator, record, audit))
 
 

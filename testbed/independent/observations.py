@@ -47,6 +47,8 @@ class Observations:
     tablet_names: tuple[str, ...] = ("tablet",)
     stalled_tiles: frozenset[int] = frozenset()
     """Those of shards that the caller knows to lack a quorum. Only they need no progress."""
+    destroyed_entries: list[dict] = field(default_factory=list)
+    """Like `log`: committed, unacknowledged entries whose last copies the caller has destroyed."""
 
     def select_events(self, *events):
         return [record for record in self.history if record["event"] in events]
@@ -151,7 +153,9 @@ class Observations:
 
     def _find_exact_entries(self, tile, version):
         applied = self.entries_by_version.get((tile, version))
-        return [applied] if applied else self._find_stored_entries(tile, version)
+        entries = [applied] if applied else self._find_stored_entries(tile, version)
+        destroyed = (e for e in self.destroyed_entries if e["tile"] == tile)
+        return entries or [entry for entry in destroyed if entry["version"] == version]
 
     def _find_stored_entries(self, tile, version):
         stored = self.stored_entries_by_version.get((tile, version), ())

@@ -195,6 +195,21 @@ def test_stalled_shard_may_keep_an_acknowledged_delta_unapplied(defect):
     assert ("check_acknowledged_survives" in violations) == (defect in ("not_stored", "drained"))
 
 
+@pytest.mark.parametrize(
+    "change", [{}, {"digest": "other"}, {"version": 4}, {"tile": TILE + 1}, {"delta": "late"}]
+)
+def test_destroyed_entry_verifies_only_reads_of_its_own_state(change):
+    run = Example()
+    run.history["submit_d"] = create_submit(81, "d", 2)
+    run.history["destroyed_read"] = create_read(85, 3, node="tablet")
+    run.history["submit_late"] = create_submit(95, "late", 2)
+    observations = run.create_observations()
+    assert any(CHECKS["check_reads_match_log"](observations))
+    observations.destroyed_entries = [create_entry(REPLICAS[0], 3, "d") | change]
+    names = {"check_reads_match_log", "check_reads_follow_submission"}
+    assert bool(names & find_violations(observations).keys()) == bool(change)
+
+
 def test_double_loss_excuses_no_lost_delta():
     run = Example()
     run.add_fault("destroy", REPLICAS[1:], 75, None)

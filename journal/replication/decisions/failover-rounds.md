@@ -70,6 +70,14 @@ if the first member returns. That member has every acknowledged delta. Idle shar
 
 With commits flowing, the leader no longer saw a waiting client, and so kept the dead member as a voter for 10 s instead of 4. With four replicas, the next loss then left no quorum; `test_repair.py` caught that. Withheld acknowledgements now count as waiting clients.
 
+### A read that outlived its log
+
+Field seed 7 of the fault search then failed promise 5: a scout and the tablet had read version 1 of a tile that no log produced. Its delta was submitted at 42.8 s, read at 43.6 s and never acknowledged.
+At 44.5 s the pack's destruction took six of ten replicas, with every in-sync member. So the read was of committed state, and only its evidence was gone. Any withheld delta allows that, also with three members.
+
+The search now saves a shard's applied log just before it destroys all in-sync members (`testbed/faults/destroyed_logs.py`), and replays it to verify such reads by digest. It accepts only versions whose delta
+was never acknowledged and had no copy on a surviving replica or in an archive. Outside the search, `tilemesh audit` still reports such a read.
+
 ## Why superseding is safe
 
 Let C be the committed configuration, and P this leader's pending proposal, which allows no commits. The leader may propose Q in its place, with the same previous voters as P: those of C.
