@@ -174,6 +174,15 @@ def test_outage_of_a_scout_does_not_make_it_the_author_of_later_deltas(directory
     assert audit_run(directory.path).violations == []
 
 
+def test_run_that_stops_before_a_later_sortie_is_scored(tmp_path):
+    keys = {"duration_s": 7400, "sorties": list_sorties([7200], [0])}
+    sensor = "sensor.width=48", "sensor.height=36", "swarm.radio_time_s=200"
+    scenario = load_incident(*SORTIE_OVERRIDES, *sensor, **keys)
+    result = run_mission(scenario, tmp_path / "run", stop_when_usable=True, workers=1)
+    assert result.report.time_to_usable_s is not None
+    assert [sortie.at_s for sortie in result.report.sorties] == [0]
+
+
 def test_uncommitted_entries_are_in_no_checkpoint(directory, tmp_path):
     """A later leader may have replaced them, and other tablets would then be on another branch."""
     directory = RunDirectory(shutil.copytree(directory.path, tmp_path / "run"))

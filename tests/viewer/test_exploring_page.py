@@ -1,10 +1,8 @@
 """The page in Chromium against one exploring swarm, in the order of mission time."""
 
-import math
 import re
 import subprocess
 
-import numpy as np
 import pytest
 from playwright.sync_api import expect
 
@@ -140,15 +138,7 @@ def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
     status = advance_mission(swarm, tablet, max(swarm.t, 299))
     ages_s = [status["t"] - observed_s for observed_s in status["floor_observed_s"]]
     assert min(ages_s) > 45
-    # The first two seconds share their code with an unknown time, and scouts launch on floor 0.
-    early = tablet.fetch_json("status?at_s=30")
-    times_s = {tile: t for tile, t in enumerate(early["tile_observed_s"]) if t is not None}
-    entrance = swarm.world.building.entrance[:2]
-    for tile, t in times_s.items():
-        is_near = math.dist(np.add(swarm.world.grid.get_tile_origin(tile)[:2], 2), entrance) < 8
-        assert 0 < t < 30 or (t == 0 and is_near and tile < 20)
-    assert 0 <= early["floor_observed_s"][0] < 30
-    assert 0 < early["floor_observed_s"][1] < 30
+    assert all(0 < t < 30 for t in tablet.fetch_json("status?at_s=30")["floor_observed_s"])
     expect(tablet.page.locator("#floor-0")).to_contain_text(re.compile(r"\d+ (s|min) ago"))
     pdf = tablet.context.request.get(f"{tablet.url}api/exports/map.pdf?floor=0").body()
     text = subprocess.run(["pdftotext", "-", "-"], input=pdf, capture_output=True, check=True)

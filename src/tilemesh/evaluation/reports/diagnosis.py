@@ -174,6 +174,8 @@ def measure_pose_error(
     """
     frames = []
     for node_id, times_s in source.times_s.items():
+        if not len(times_s):  # A run that stops early has no series of its later sorties.
+            continue
         frame_counts = np.searchsorted(times_s, nodes[node_id].times_s)
         frames += [
             (node_id, int(frame_counts[row]) - 1, nodes[node_id].corrections_m[row])

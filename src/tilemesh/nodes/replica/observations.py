@@ -82,7 +82,7 @@ class ObservationTable:
         """
         self._charge_operations(_OPERATIONS_PER_TILE)
         block_times = self._block_times.get(tile, _NO_TIMES)
-        cell_times = get_cell_observation_times(state)
+        cell_times = _get_cell_times(state)
         times = self._blocks.compute_observation_times(tile, view.cells, cell_times, block_times)
         floor_times = self._compute_floor_times(tile, state, view)
         storeys = [
@@ -105,10 +105,7 @@ class ObservationTable:
 
     def _compute_floor_times(self, tile: int, state: TileState, view: TileView) -> Times:
         """Return, as [x, y, z], when the floor of each cell was last seen, or `NO_FLOOR`."""
-        times = get_cell_observation_times(state, SOLID_LEVEL).astype(np.uint32).ravel()
-        # The first two seconds of a mission share their codes with the special times.
-        is_dated = state.tick_table[SOLID_LEVEL] > state.restored_tick + 1
-        times[is_dated] = times[is_dated].clip(min=UNKNOWN_TIME + 1)
+        times = _get_cell_times(state, SOLID_LEVEL).ravel()
         # A view can show a patch in the layer beside the one that has its time.
         nearby_times = ndimage.maximum_filter1d(times.reshape(TILE_CELLS), 3).ravel()
         times = np.where(state.tick_table[SOLID_LEVEL] > 0, times, nearby_times)
@@ -117,3 +114,12 @@ class ObservationTable:
         sites = FIRST_LEVEL_SITE + np.arange(CELL_COUNT)
         times[~np.isin(sites, view.codes.sites)] = NO_FLOOR
         return times.reshape(TILE_CELLS)
+
+
+def _get_cell_times(state: TileState, row: int | None = None) -> Times:
+    """The first two seconds of a mission count as second 2: their codes are the special times."""
+    times = get_cell_observation_times(state, row).astype(np.uint32)
+    ticks = state.tick_table.max(axis=0) if row is None else state.tick_table[row]
+    is_dated = (ticks > state.restored_tick + 1).reshape(TILE_CELLS)
+    times[is_dated] = times[is_dated].clip(min=UNKNOWN_TIME + 1)
+    return times
