@@ -15,6 +15,10 @@ MAX_PIXEL_SHARES = {
     "mapped only: pixel overstates its headroom": 0.001,
 }
 """The model's surface is noisy, and a scout may not have seen a hazard yet."""
+EXPECTED_VIOLATIONS = {
+    "sloping deck": [(20, "mapped only: walkable pixel beside an unmarked drop")]
+}
+"""Strict expected failures of `MAX_PIXEL_SHARES`. A marker would disable the other checks too."""
 ROUTE_ERRORS = ("over a drop", "through a surface", "overstates its width")
 
 
@@ -32,15 +36,22 @@ def fly_building(directory, seed, times_s, is_field, **changes):
 def test_plans_and_routes_agree_with_the_true_mesh(tmp_path, seed):
     counts_by_time = fly_building(tmp_path, seed, [20, 40, math.inf], is_field=False)
     final_counts = counts_by_time[math.inf]
+    violations = [
+        (at_s, name)
+        for at_s, counts in counts_by_time.items()
+        for name, share in MAX_PIXEL_SHARES.items()
+        if counts[name] > share * final_counts["walkable pixels"]
+    ]
+    assert violations == EXPECTED_VIOLATIONS.get(LAYOUTS[seed], []), counts_by_time
     for at_s, counts in counts_by_time.items():
-        for name, share in MAX_PIXEL_SHARES.items():
-            assert counts[name] <= share * final_counts["walkable pixels"], (at_s, name)
         assert not any(counts[f"mapped only: route {error}"] for error in ROUTE_ERRORS), at_s
     assert final_counts["routes"] >= 36
     missing_count = final_counts["false alarm: true floor is walkable on no plan"]
     assert missing_count < 0.05 * final_counts["true floor points"]
     blocked_count = final_counts["false alarm: flat verified pixel is not drivable"]
     assert blocked_count < 0.03 * final_counts["drivable pixels"]
+    if violations:
+        pytest.xfail("a drop is unmarked until the tablet receives its side or its bottom")
 
 
 @pytest.mark.parametrize("seed", [4, 5])

@@ -39,4 +39,9 @@ among the shelves. Many came from a surface that one frame saw from nearby, and 
 A scout that moves on shares few points with the frames before its alarm: 62 in the first case. And if an error is noticed late, those
 frames already have it. Not tried: flying a lost scout back into mapped space, where the search can verify its pose.
 
+**Faster floor changes (2108e90f) made it more frequent.** In the test's building, with seeds 5 to 16 and 16 x 12 pixels, 9 of 72 scouts become lost
+within 60 s, against 2 before that commit. With seeds 1 to 12, it is now 1 of 72 at 32 x 24 and none at 64 x 48. The test's seed 3 loses two scouts, and is an
+expected failure. Both had reversed on the stairs, which changes the step by more than 0.8 m and so may hide a jump. For the next ten frames,
+conflicts need no motion that explains them, and the missed stairs suffice. Not tried: turning less abruptly on stairs.
+
 **Tests.** `test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion`, of which two seeds failed before, and the expected failure after it.
