@@ -2,25 +2,29 @@
 
 What is missed, untried or newly found, worst first. [Known issues](../docs/known-issues.md) has the users' view.
 
-## The next gain
-
-**The top shards start late, and that now decides `field`.** Floors whose shards start in time are usable 13 to 22 s after they are seen. The last shard first commits 18 to 68 s after its scouts or
-replicas arrive, because five of its eight first voters are at the entrance and each quorum round takes 2 to 7 s. The same cause fails 116-byte frames, 50% loss, one channel and `field-hardware`, and
-failover. See [first voters](replication/decisions/first-voters.md) and the untried designs in [failover rounds](replication/decisions/failover-rounds.md#untried). `benchmarks.shard_outages`, `feed_lag` and
-`time_breakdown` measure it.
-
 ## Wrong answers and losses that remain
 
-1. **Verified floor** had 4 unsafe pixels of 283,442, in 2 of 100 buildings, at slits of 25 mm under a slab. No verified stretch of 2,889 routes was unsafe. Three later changes to it were not measured on those buildings.
-   **Unverified stretches now cross a drop in 27 routes, against 3;** not traced. See [evidence against gaps](model/decisions/evidence-against-gaps.md).
-2. **A turn of 5 degrees in flight** goes unnoticed in 95 of 305 cases, and 0.3 m with 3 degrees in 63. The radius covers neither. Steps of 0.5 m with 5 degrees were all found, on the flights that guided the design.
-   Bays over 12 m away are not compared after a restart. A sortie from a blank checkpoint writes uncorrected, although another tablet has a map. See [pose steps](localization/decisions/pose-steps.md).
-3. **A move of 0.1 m** is found on 92% of its area under drift, on one face only 21%, and sunken floor on 74%. Untried: the replica adds the step to its exact distance. Walls and ceilings hold "observed at T" for 85% only.
-4. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a rollback of every copy, or of a replica together with a tablet's or a launch disk, can still lose deltas. Both lie outside the fault model. An automatic epoch would cover them.
-5. **Incidents:** deltas of a sortie's first half are lost if every tablet is cut off from then on. A late or wiped tablet gets no earlier logs. A recovery within one launch does not read the archive. Read but not reproduced:
-   a tablet that cannot write its archive stops writes, and an archive that ends in uncommitted entries can branch a checkpoint. One saved marker ended deleted with no recorded request; a broken connection is the likely cause, but unproven.
-6. **Storage:** the owner is not in the rows' checksums. An upgraded database is not salvaged without its first page.
-7. **Clocks:** `tilemesh node` takes the launch's moment from the system clock, and a fast host makes the others skip time. Launch beacons exist only on the hardware API, which the adapters should use. "Resume or new launch" is not on the page.
+1. **A tablet that missed part of a sortie lacks that part's markers in the next one, while `may_lack_markers` is false,** until another tablet is in contact. Each sortie's holders start empty.
+   [The design of the fix](testing/decisions/check-of-operations.md#findings) is written down.
+2. **A collapse in a building of one floor can take acknowledged deltas,** unless `radio_time_s` is set. Archiving them would end that.
+3. **Poses.** After 10 s, 39 of 288 turns of 5 degrees on `field`'s floors are unnoticed, and 80 of 288 steps of 0.3 m with 3 degrees; after 30 s, 3 and 22 of 238. The radius covers what was written meanwhile only once
+   the scout has matched again. Bays over 12 m away are not compared after a restart. See [pose steps](localization/decisions/pose-steps.md). On a starved host, one scout flew off on a false correction of 26 m; the fix of its likely cause is unconfirmed.
+4. **Moves.** Floor that has sunk by 0.1 m is 66% replaced, and 5% stays at its old height. Moves of 0.15 to 0.2 m on rubble are unmeasured. Walls hold "observed at T" for 85% only. Three of 2,848 routes cross a drop on an unverified stretch.
+5. **The explored share can lead the recall,** once by 84% against 78%. Its test allows 5 points, and passes or fails with the trajectory.
+6. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a rollback of every copy, or of a replica together with a tablet's or a launch disk, can lose deltas. Both lie outside the fault model.
+7. **Incidents:** a short sortie from an entrance without a tablet can end before the map is restored, which fails the audit. Over 36 small sorties, the precision fell from 99.9 to 99.2%; not traced. One run announced 6.75 m² of false change
+   in its first sortie. One saved marker once ended deleted with no recorded request.
+8. **Clocks:** `tilemesh sortie` uses the system clock after a tablet's reboot. A restarted simulated host that is alone with a fast clock makes the others skip time.
+9. **Memory:** merging a full tile's voxels peaks 30 kB above the accounting, within the scout's margin of 90 kB.
+
+## The next gain on `field`
+
+[The time table](measurement/decisions/time-breakdown.md) has the figures. The top floor ends 40 to 50 s after its first climber, and [more scouts there gain nothing](exploration/decisions/climb.md). The tablet follows about 25 s later.
+Untried, in the order of promise:
+
+- Floors 1 to 8 lag 18 to 39 s since the coverage broadcasts, against 12 to 25 s. Try `forecast._RESIDUAL_CELL_COUNT` at 25.
+- Lower prices lost on the top floors, but that was before the shards started sooner. Prices by floor are untried.
+- Appends, their replies and conflict queries are not batched. Link sessions carry data one way only.
 
 ## Missed targets
 
@@ -28,45 +32,50 @@ Most are single simulated runs.
 
 | Target | Result |
 |---|---|
-| `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | [210 s in the median of nine seeds, and 265 s at worst](measurement/decisions/time-breakdown.md), explored at 162 s; p99 19 s. **The lag and the p99 have grown** with the faster flight. Today's packets alone need 24 MB; appends and their replies are 34% of all hops |
-| `field-demo` in 55 s | 45 to 65 s on eight seeds. Earlier runs of 80 to 100 s are not traced |
-| `field-1000` in 310 s, within 45 s of explored | 325 s and 68 s, on one seed. Three relays reach the tablet, and the price falls too slowly at the end. Conflict queries are a fifth of the hops |
-| 1,001 processes in real time | 0.77 on one host; [over 40% stalls on eight](runtime/decisions/thousand-processes.md), with a clean audit after a power cut |
-| 116-byte frames, 50% loss, one channel, `field-hardware` | None was usable in time. Distant votes were made more reliable afterwards, and not flown again. `field-hardware` had no lost scout, and was explored at 220 s |
-| Failover in 10 s, 20 s at worst | 16 s and 48 s in nine runs; 13.5 s and 36 s in three with the slower flight |
-| Intake of 14 kB/s, views under 10 s at four times the load | 13.1 to 13.9 kB/s on the bare mesh, stable under overload; p90 19.7 s |
-| `pollard-dropout` drained in 90 s | No run drained. Backlog and `send_redundant` writes are not priced |
-| Routing state 1.3 times; control within 50 ms | 1.44 times. Under saturation, longer sessions raised control's p99 from 1.2 to up to 2.9 s, and lowered fairness |
-| Real buildings within twice the planned flight plus 20 s | Duplex, house and tunnel pass. The fire station takes 80 s against 76. **The sample garage has become slower:** 300 s or more against 234, with a limit of 281; not traced. All were flown before verification was started earlier among rooms |
-| No reachable space is left | A door at a corridor's end can wait: one generated office took 348 s, against 177 before. Boxes of over 110,000 cells have only sectors. Gossip among rooms costs five times the air |
-| 80% of `field-demo` verified; a route within 60 s | 54 to 60%, down from 61 to 64 with the stricter evidence; 2 of 4 taps. Summing across scouts would add 8 to 18 points |
-| Five tablets delay the first by 10% | None on `field-demo`; 155 to 210 s on a tower, with 3.3 times the feed's bytes |
-| A resurvey 20% faster | 130 s against 90. Nothing sends scouts to the last unobserved tiles |
+| `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | See [Performance](../docs/performance.md) |
+| `field-demo` in 55 s | 60 s in the median of five seeds, and 75 s at worst |
+| `field-1000` in 310 s, within 45 s of explored | See [Performance](../docs/performance.md) |
+| 1,001 processes in real time | 0.77 on one host; [over 40% stalls on eight](runtime/decisions/thousand-processes.md) |
+| `field` on one channel | 3 of the top 28 shards had committed at 164 s. Waiting scouts saturate the entrance |
+| `field` with two floors destroyed | Four shards were stalled at 300 s, without an operator. Dead witnesses are replaced only after 30 s |
+| `field-hardware` in 300 s | Not flown whole. On an ideal mesh it is explored at 200 s, and 3 of 480 drones collide |
+| `field` detailed in 600 s | 18.4 dB at 480 s, of 22.2 needed. [Verification displaces the textures](nodes/decisions/colour-on-large-sites.md). Legible at 240 s on one seed |
+| Failover in 10 s, 20 s at worst | 10.3 and 29 s, until the next commit |
+| Intake of 14 kB/s, views under 10 s at four times the load | 13.1 to 13.9 kB/s; p90 19.7 s |
+| `pollard-dropout` drained in 90 s | 0.8 of 21.5 MB were left after 105 s. That run was not scored |
+| Routing state 1.3 times | 1.44 times, before routes by position |
+| Real buildings within twice the planned flight plus 20 s | Duplex, house and tunnel pass on three seeds, and the garage on one. The fire station takes 80 s against 73, and the duplex with 8 drones up to 215 s against 165 |
+| No reachable space is left | A door at a corridor's end ranks 250th of 324 frontiers. Boxes of over 110,000 cells have only sectors |
+| 80% of `field-demo` verified; a route within 60 s | 41 to 48%, and 1 of 3 taps. One seed fell from 57 to 48%; not traced. Summing across scouts would reach at most 73% |
+| Five tablets | They do not delay the first, but had only 70 to 77% of a tower at 200 s |
+| A resurvey 20% faster | 60 to over 80 s, against 55 to 80 s. The pose match costs 15 s, and passages are not trusted unseen |
+| `change_recall` of 0.9 | 0.99 and 0.84 on the run that the rules were tuned on |
+| 35 browsers, each answer under 1 s | See [Tablet](../docs/tablet.md#measurements). Any new view rebuilds the whole building's route graph |
+| The duplex in MuJoCo | Usable in 1 of 6 runs, before the search for doors was fixed. Three other buildings are |
+| CI in 12 minutes | About 14, and 330 CPU minutes |
 | Less source in `viewer/` and `model/sampling/` | Both have grown |
 
-## Not built, or never flown
+## Never flown
 
-- **Incident:** overlapping sorties, sorties under `plan` or on hardware, a sortie's region, the changes since a chosen sortie, scouts that come home, recall. Not flown: `incident` and `incident-demo` whole, 35 browsers, further tablets
-  on several hosts, a mesh's further entrances. See [the design](runtime/decisions/incident.md).
-- **Findings:** the thermal sensor, people and voids, their list, and the handover PDF. [Coordinates, GIS exports and TAK](tablet/decisions/map-coordinates.md) exist, and findings must be added to them.
-- **Adapters:** nothing.
-- **Not flown on this code:** `field` until legible or detailed, with two floors destroyed, or on real processes; `pollard`; the cell map with `far_reading = "none"` or a collapse.
+- **`incident-demo` whole** takes about 7 CPU hours. A version with 12 drones and 130 s of radio time flew all 36 sorties with a clean audit.
+- **`incident` beyond its first 231 s.** Its first sortie was usable at 200 s (seed 3301). With `radio_time_s = 480` it was not usable by 430 s: the archive moves 2 kB/s, and leaders answer `BUSY`.
+  A later sortie at this size is unflown. Its comparisons bypass the write price.
+- `field` on real processes, with recalls, or with its scouts coming home; `pollard`; later sorties on adapters; `tilemesh mujoco` under drift.
+- No real autopilot, ROS node, thermal image or Foxglove application was tried. The fault searches do not set `sensor.thermal`, and `--tall` and `--recoveries` have not run since the shards' starts changed.
 
 ## Stalls and failing seeds
 
-- **A later sortie can write nothing,** if little is mapped near its entrance: `python -m testbed.independent.incident_search 402 1 --mode run`, and 404.
-- `testbed.faults.search --tall --seeds 7102`: a deploying relay takes a relay without an uplink for contact. `--seeds 9510002`: three scouts with 8 x 6 pixels restart at 1.3 s, and never verify.
-- If all scouts restart before the first write in a building of three floors or more, the map starts much later: 112 of 594 sound pairs verify each other, against 524. The fault searches have not run on new seeds since.
-- A marked tile counted as seen only 18 s after a scout had reached it, in `test_task_of_a_scout_without_frames_passes_to_one_that_observes`; not traced. That test required the scout to be still within 7 m then.
-  It now requires that it came within 3 m, so it no longer bounds that delay, and it has had no second reader.
-- A shard that loses four first voters at once needs the operator. A restarted relay's cold start fails on 6 of 100 seeds.
-- The summary calls destroyed and expired scouts "lost", and diagnosed a late `field-hardware` as "inaccurate". A marker may have any z.
+- `testbed.faults.search --tall --seeds 7102`: [a cut-off pack turns back one relay at a time](exploration/bugs/relay-climbed-on-without-an-uplink.md).
+- `LaunchSearch` seed 7740055: the search's own client follows a redirect for ever. By its code, a scout does not.
+- If all scouts restart before the first write in a building of three floors or more, the map starts much later.
+- A shard that loses four first voters at once needs the operator, as does one that loses both other members while a third copy is made.
+- Joined scouts save nothing for about 90 s when their own replicas take over. A recall's wave is serial: 260 s on a tower.
+- Holders of the registers cannot be replaced while a round trip to them exceeds 5 s.
 
 ## Tests and manual
 
-- **Weaker than before, and not restored:** the thin-hazard flight needs 190 s for the 40% that it reached in 130 s (seed 5 is an expected failure at 130 s); two occupancy tests and the ROS export test; the sortie test's recall; the 16 x 12
-  restart test; the bounds of unverified floor. Tests of double restarts now expect a recovery.
-- **No second reader:** those of verified floor, the feed's three changed tests, the `same_floor` in the search's `slow_applies`, and the undecidable cases in `pose-steps.md`, `rivals.md` and `far-readings.md`.
-- **Fragile:** flights in `tests/exploration` and `test_map_safety.py` flip with any change to the flight, and two expected failures there now pass by chance. The planted `accept_earlier_nonce` is caught by 1 of 31 seeds. The slow-channel
-  mission, the released driver on channels, and `test_host_faults.py` each failed once on a loaded host, with no cause found.
+- **Weaker than before:** the thin-hazard flight (190 s), the followers' climb (a taught shaft), the tasked scout's delay, the turn of 5 degrees (20 s), a person's picture (55 s). Not examined: two occupancy tests, the ROS export test,
+  the sortie test's recall, the 16 x 12 restart test, and the bounds of unverified floor.
+- **No second reader:** the fixes of [the last check](testing/decisions/check-of-operations.md), the restart test of observation times, which now skips tiles that have changed, two planted bugs of the searches, and the tests of findings and homing.
+- **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. On a loaded host, the released driver's test, `test_host_faults.py` and the real-process loss of a tablet have failed.
 - Many test files are named after incidents. The manual's pictures are old, and so are most figures in `docs/performance.md` and `docs/guarantees.md`.
