@@ -66,6 +66,7 @@ Most are single simulated runs.
 ## Stalls and failing seeds
 
 - `testbed.faults.search --tall --seeds 7102`: [a cut-off pack turns back one relay at a time](exploration/bugs/relay-climbed-on-without-an-uplink.md).
+- **Faster floor changes made sound scouts with small sensors lost more often:** 9 of 72 at 16 x 12 pixels, against 2, and none at 64 x 48. [Its test](localization/bugs/thin-stairs-made-scouts-lost.md) is now an expected failure, as is one limit on unmarked drops at 20 s.
 - `LaunchSearch` seed 7740055: the search's own client follows a redirect for ever. By its code, a scout does not.
 - If all scouts restart before the first write in a building of three floors or more, the map starts much later.
 - A shard that loses four first voters at once needs the operator, as does one that loses both other members while a third copy is made.
