@@ -50,7 +50,7 @@ Most are single simulated runs.
 | Five tablets | They do not delay the first, but had only 70 to 77% of a tower at 200 s |
 | A resurvey 20% faster | 60 to over 80 s, against 55 to 80 s. The pose match costs 15 s, and passages are not trusted unseen |
 | `change_recall` of 0.9 | 0.99 and 0.84 on the run that the rules were tuned on |
-| 35 browsers, each answer under 1 s | See [Tablet](../docs/tablet.md#measurements). Any new view rebuilds the whole building's route graph |
+| 35 browsers, each answer under 1 s | On a finished `field`: page 0.6 s, route 1.0 s, tile 1.2 s. **With ten new views a second, ten page loads had not ended after about a minute.** On a loaded host, a view costs 0.2 s for its floor's plan, under one lock, 1.6 s for the route graph and 0.3 s for the changes. Untried: plans by tile, and a limit on how often those are computed |
 | The duplex in MuJoCo | Usable in 1 of 6 runs, before the search for doors was fixed. Three other buildings are |
 | CI in 12 minutes | About 14, and 330 CPU minutes |
 | Less source in `viewer/` and `model/sampling/` | Both have grown |

@@ -8,6 +8,73 @@
 **Method.** Motion comes from the true trajectories, and a drone's floor is the one on which it stayed longest. Destroyed drones are left out. Computing is the charged operations, and sending and receiving are the
 charged air time; both overlap the flight. The table of percentages covers the time until 90% of the floors are usable. No disk call takes mission time, since only the chip and the radio are modelled.
 
+## `field` with early votes, coverage broadcasts and faster floor changes
+
+Seed 3301 at 5e853eb2 with `sensor.thermal`, simulated: 1.5 to 1.8 times the limit. Without that sensor, the seed took 175 s.
+
+| Usable, s | Explored, s | Planned flight, s | One pass of views, s of air | MB |
+| --- | --- | --- | --- | --- |
+| 185 | 155 | 129 | 12.8 | 42 |
+
+| Phase, s | Count | Half | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Drones launched | 217 | 30 | 54 | 60 |
+| Replicas landed | 46 | 78 | 124 | 146 |
+| Shards committing | 48 | 78 | 134 | 146 |
+| Scouts on their floor | 171 | 99 | 128 | 152 |
+| Scouts first acknowledged | 171 | 106 | 138 | 185 |
+| Floors explored | 12 | 132 | 151 | 155 |
+| Floors usable on the tablet | 12 | 165 | 175 | 185 |
+
+| Geometry delta, s | Median | 90% | 99% |
+| --- | --- | --- | --- |
+| First seen to submitted | 11.5 | 35 | 75 |
+| Submitted to acknowledged | 2.2 | 4.2 | 15.2 |
+| Acknowledged to on the tablet | 4.0 | 21 | 54 |
+
+| % of 175 s | Computing | Sending | Receiving | Before launch | In transit | Moving on its floor | Still |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Scouts | 27 | 0.8 | 5.4 | 21 | 37 | 43 | 0.1 |
+| Replicas | 9.4 | 9.3 | 10.8 | 3.4 | 36 | 7.6 | 53 |
+| Busiest relay | 8.8 | 17.1 | 18.5 | 6.0 | 18.9 | 3.4 | 72 |
+| Tablet |  | 5.2 | 20 |  |  |  |  |
+
+| Floor | Scouts | Destroyed | Median arrival | Last relay | Explored | Usable |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 11 | 14 | 50 | 64 | 119 | 135 |
+| 1 | 12 | 0 | 76 | 58 | 128 | 160 |
+| 2 | 8 | 0 | 77 | 58 | 129 | 165 |
+| 3 | 11 | 1 | 86 | 60 | 134 | 165 |
+| 4 | 9 | 2 | 88 | 78 | 130 | 155 |
+| 5 | 14 | 1 | 96 | 84 | 132 | 160 |
+| 6 | 13 | 2 | 95 | 92 | 135 | 165 |
+| 7 | 15 | 0 | 98 | 122 | 132 | 165 |
+| 8 | 14 | 2 | 106 | 106 | 134 | 175 |
+| 9 | 20 | 0 | 115 | 124 | 147 | 170 |
+| 10 | 20 | 1 | 116 | 134 | 151 | 185 |
+| 11 | 24 | 0 | 126 | 146 | 155 | 175 |
+
+
+Nine seeds that nobody had tuned on, one run each, with clean audits. A cell is usable, explored, MB until 30 s after usable, and the acknowledgements' p99. The first three seeds alternated with the earlier code.
+
+| Seed | Before, 9d6f1a8f | 30481019 | Last floors |
+|---|---|---|---|
+| 3301 | 180; 151; 43; 17 | 175; 155; 36; 12 | 11 |
+| 3302 | 230; 154; 55; 16 | 185; 157; 37; 18 | 10 |
+| 3303 | 220; 167; 57; 32 | 175; 153; 39; 16 | 10 |
+| 3304 | | 175; 142; 40; 26 | 7 |
+| 3305 | | 210; 146; 50; 38 | 11 |
+| 3306 | | 160; 132; 35; 10 | 3, 10 |
+| 3307 | | 175; 148; 38; 19 | 5 |
+| 3308 | | 165; 144; 36; 20 | 4, 9, 10, 11 |
+| 3309 | | 160; 134; 35; 29 | 7, 9, 10 |
+
+On the same seeds, the lag fell from 29, 76 and 53 s to 20, 28 and 22 s, and the flight hardly changed. The median of 175 s is of easier buildings than the 210 s below, which were explored at 162 s instead of 146 s.
+The final recall, 30 s after usable, fell from 0.99 to 0.98. The p99 has not improved.
+
+**What stands in the way.** Shards now commit as their replicas land. A middle floor is among the last in five of the nine runs, although it is seen 20 s before the top: its evidence waits on the scouts and for the feed.
+Seed 3305's lag of 64 s is not traced.
+
 ## `field` with shared passages, cheaper links and the congestion price
 
 Seed 3201 at 98b3f7c9, simulated: 1.7 to 1.9 times the limit.
