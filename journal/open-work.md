@@ -52,7 +52,7 @@ Most are single simulated runs.
 | `change_recall` of 0.9 | 0.99 and 0.84 on the run that the rules were tuned on |
 | 35 browsers, each answer under 1 s | On a finished `field`: page 0.6 s, route 1.0 s, tile 1.2 s. **With ten new views a second, ten page loads had not ended after about a minute.** On a loaded host, a view costs 0.2 s for its floor's plan, under one lock, 1.6 s for the route graph and 0.3 s for the changes. Untried: plans by tile, and a limit on how often those are computed |
 | The duplex in MuJoCo | Usable in 1 of 6 runs, before the search for doors was fixed. Three other buildings are |
-| CI in 12 minutes | About 14, and 330 CPU minutes |
+| CI in 12 minutes | 12 minutes and 16 seconds, and 295 CPU minutes |
 | Less source in `viewer/` and `model/sampling/` | Both have grown |
 
 ## Never flown

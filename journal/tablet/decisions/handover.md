@@ -44,6 +44,8 @@ So only the shape is left. On one `field` (seed 3201; 44 true flights, each of w
 | **Planar, 22 to 45°, up to 1.8 m wide, from the floor's level, beside a wall** | 28 | 1 |
 | The same, with unknown space as a wall | 28 | 8 |
 
+On a seed that the rule was not tuned on (3301), it marked 21 flights with treads and 1 without.
+
 A false flight is worse than a missed one, which stays a slope. The legend says "shaped like stairs", and routes do not use the symbol. `benchmarks.viewer_accuracy` counts both.
 
 ## The narrow route that was longer
