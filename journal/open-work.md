@@ -60,7 +60,7 @@ Most are single simulated runs.
 - **`incident-demo` whole** takes about 7 CPU hours. A version with 12 drones and 130 s of radio time flew all 36 sorties with a clean audit.
 - **`incident` beyond its first 231 s.** Its first sortie was usable at 200 s (seed 3301). With `radio_time_s = 480` it was not usable by 430 s: the archive moves 2 kB/s, and leaders answer `BUSY`.
   A later sortie at this size is unflown. Its comparisons bypass the write price.
-- `field` on real processes, with recalls, or with its scouts coming home; `pollard`; later sorties on adapters; `tilemesh mujoco` under drift.
+- `field` with recalls, or with its scouts coming home; `pollard`; later sorties on adapters; `tilemesh mujoco` under drift.
 - No real autopilot, ROS node, thermal image or Foxglove application was tried. The fault searches do not set `sensor.thermal`, and `--tall` and `--recoveries` have not run since the shards' starts changed.
 
 ## Stalls and failing seeds

@@ -75,6 +75,8 @@ The final recall, 30 s after usable, fell from 0.99 to 0.98. The p99 has not imp
 **What stands in the way.** Shards now commit as their replicas land. A middle floor is among the last in five of the nine runs, although it is seen 20 s before the top: its evidence waits on the scouts and for the feed.
 Seed 3305's lag of 64 s is not traced.
 
+As 241 real processes, seed 3301 also took 175 s. `field-1000` (seed 3301) was explored at 275 s and usable at 340 s. Its lag of 65 s has hardly changed from 68 s on another seed, and its middle floors are last.
+
 ## `field` with shared passages, cheaper links and the congestion price
 
 Seed 3201 at 98b3f7c9, simulated: 1.7 to 1.9 times the limit.
