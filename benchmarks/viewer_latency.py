@@ -1,25 +1,29 @@
 """Times the page in Chromium on the map of a finished run, served as a live mission.
 
-python -m benchmarks.viewer_latency RUN_DIRECTORY [--browsers N] [--views-per-s R]
+python -m benchmarks.viewer_latency DIR [--browsers N] [--scripted-pages N] [--views-per-s R]
 
 The tablet's database is copied without its last views. They are then appended one at a time, as
 the tablet node would, to time the path from a stored view to the screen. Further browsers show
 the plans of all floors in turn, from the top. `--views-per-s` stores other tiles again all the
-time, as while the map grows: `field` has up to 60 a second.
+time, as while the map grows: `field` has up to 60 a second. Scripted pages send a page's requests
+without a browser, which leaves the cores of a small host to the server.
 """
 
 import argparse
+import multiprocessing
 import os
 import sqlite3
 import statistics
 import tempfile
 import threading
 import time
+from collections import Counter
 from contextlib import closing
 from pathlib import Path
 
 import numpy as np
 
+from benchmarks.scripted_pages import run_scripted_pages
 from testbed.browser import TabletPage, launch_browser
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
@@ -79,7 +83,8 @@ def time_routes(tablet, layout, traveler):
         tablet.page.touchscreen.tap(*point)
         outcomes.append(tablet.page.evaluate(WAIT_FOR_FRAME, {"key": "route"}))
         times_s.append(time.perf_counter() - start_s)
-    print_times(f"route, {traveler.lower()} ({outcomes.count('found')} found)", times_s)
+    counts = ", ".join(f"{count} {name}" for name, count in Counter(outcomes).items())
+    print_times(f"route, {traveler.lower()} ({counts})", times_s)
     tablet.press_button("Clear route")
 
 
@@ -161,7 +166,18 @@ def withhold_views(database, layout):
     return [view._replace(t=all_views[-1].t) for view in views]
 
 
-def run_benchmark(browser, directory, database, browser_count, views_per_s):
+def start_scripted_pages(url, floors):
+    """Return a function that ends them."""
+    context = multiprocessing.get_context("spawn")
+    is_ready, is_stopping = context.Event(), context.Event()
+    arguments = url, floors, is_ready, is_stopping
+    process = context.Process(target=run_scripted_pages, args=arguments, daemon=True)
+    process.start()
+    is_ready.wait()
+    return lambda: (is_stopping.set(), process.join())
+
+
+def run_benchmark(browser, directory, database, options):
     layout = TabletStore(database).read_layout()
     TabletStore(database).initialize(layout)  # Upgrades the copy of an earlier format.
     views = withhold_views(database, layout)
@@ -169,7 +185,7 @@ def run_benchmark(browser, directory, database, browser_count, views_per_s):
     start_s = time.perf_counter()
     viewer = start_live_viewer(directory, print, lambda: views[0].t, endpoint.host, endpoint.port)
     is_stopping = threading.Event()
-    writer_arguments = directory / DATABASE_NAME, views, views_per_s, is_stopping
+    writer_arguments = directory / DATABASE_NAME, views, options.views_per_s, is_stopping
     try:
         tablet = TabletPage(browser, endpoint.url)
         print(f"server start: {time.perf_counter() - start_s:.2f} s")
@@ -178,10 +194,12 @@ def run_benchmark(browser, directory, database, browser_count, views_per_s):
         print(f"all floors decoded, from server start: {time.perf_counter() - start_s:.2f} s")
         tablet.fetch_json("changes")
         print(f"changes found, from server start: {time.perf_counter() - start_s:.2f} s")
-        for index in range(1, browser_count):
+        for index in range(1, options.browsers):
             other = TabletPage(browser, endpoint.url)
             other.load_page()
             other.select_floor(-index % len(layout.floor_levels_m))
+        floors = [-index % len(layout.floor_levels_m) for index in range(options.scripted_pages)]
+        stop_scripted_pages = start_scripted_pages(endpoint.url, floors)
         threading.Thread(target=repeat_views, args=writer_arguments, daemon=True).start()
         print_times("first floor plan", [time_page_load(tablet) for _ in range(REPEAT_COUNT)])
         tablet.select_floor(len(layout.floor_levels_m) - 1)
@@ -190,6 +208,7 @@ def run_benchmark(browser, directory, database, browser_count, views_per_s):
             time_routes(tablet, layout, traveler)
         time_tiles(tablet, database, views[:REPEAT_COUNT], is_3d=False)
         is_stopping.set()
+        stop_scripted_pages()
         time_pictures(tablet, layout)
         time_loading(tablet, "Photo")
         time_loading(tablet, "3D")
@@ -204,6 +223,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("run_directory", type=Path)
     parser.add_argument("--browsers", type=int, default=1, help="number of open pages")
+    parser.add_argument("--scripted-pages", type=int, default=0)
     parser.add_argument("--views-per-s", type=float, default=0)
     arguments = parser.parse_args()
     source = RunDirectory(arguments.run_directory).open_database("tablet")
@@ -215,7 +235,7 @@ def main():
         source.backup(database)
         database.execute("PRAGMA journal_mode = WAL")
         print_load("before")
-        run_benchmark(browser, Path(directory), database, arguments.browsers, arguments.views_per_s)
+        run_benchmark(browser, Path(directory), database, arguments)
         print_load("after, with this benchmark")
 
 

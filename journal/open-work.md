@@ -4,27 +4,31 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 
 ## Wrong answers and losses that remain
 
-1. **A tablet that missed part of a sortie lacks that part's markers in the next one, while `may_lack_markers` is false,** until another tablet is in contact. Each sortie's holders start empty.
-   [The design of the fix](testing/decisions/check-of-operations.md#findings) is written down.
-2. **A collapse in a building of one floor can take acknowledged deltas,** unless `radio_time_s` is set. Archiving them would end that.
-3. **Poses.** After 10 s, 39 of 288 turns of 5 degrees on `field`'s floors are unnoticed, and 80 of 288 steps of 0.3 m with 3 degrees; after 30 s, 3 and 22 of 238. The radius covers what was written meanwhile only once
-   the scout has matched again. Bays over 12 m away are not compared after a restart. See [pose steps](localization/decisions/pose-steps.md). On a starved host, one scout flew off on a false correction of 26 m; the fix of its likely cause is unconfirmed.
-4. **Moves.** Floor that has sunk by 0.1 m is 66% replaced, and 5% stays at its old height. Moves of 0.15 to 0.2 m on rubble are unmeasured. Walls hold "observed at T" for 85% only. Three of 2,848 routes cross a drop on an unverified stretch.
-5. **The explored share can lead the recall,** once by 84% against 78%. Its test allows 5 points, and passes or fails with the trajectory.
-6. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a rollback of every copy, or of a replica together with a tablet's or a launch disk, can lose deltas. Both lie outside the fault model.
-7. **Incidents:** a short sortie from an entrance without a tablet can end before the map is restored, which fails the audit. Over 36 small sorties, the precision fell from 99.9 to 99.2%; not traced. One run announced 6.75 m² of false change
-   in its first sortie. One saved marker once ended deleted with no recorded request.
-8. **Clocks:** `tilemesh sortie` uses the system clock after a tablet's reboot. A restarted simulated host that is alone with a fast clock makes the others skip time.
-9. **Memory:** merging a full tile's voxels peaks 30 kB above the accounting, within the scout's margin of 90 kB.
+1. **`incident` as real processes [failed the audit](testing/decisions/check-with-operators.md),** with two sorties, 240 s of radio time and a starved host. The last map lacked 57 of the first sortie's 361 acknowledged deltas.
+   All were in archives, but the second sortie closed before it had restored them. Its clients approved 42 recoveries; why those shards counted as stalled is not traced. The packaged radio time is unchecked.
+2. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md).** In `incident-demo`, their p90 stayed within 0.09 m until sortie 25, and then reached 0.23 m. The worst floor's precision fell from 99.8 to 97.2%.
+3. **Poses.** After 30 s, 3 of 238 turns of 5 degrees on `field`'s floors are unnoticed, and 22 of 238 steps of 0.3 m with 3 degrees. The radius covers what was written meanwhile only once the scout has matched again.
+   Bays that are turned or over 12 m away are not compared after a restart. About one scout in 60 of a later sortie stays 0.2 to 0.3 m off. See [pose steps](localization/decisions/pose-steps.md).
+4. **Moves.** Floor that has sunk by 0.1 m is 66% replaced; 5% stays at its old height, unverified, and 3% of its rim stays verified. A ledge withholds a verdict, but withdraws no earlier one.
+   Rubble that has moved by 0.15 to 0.2 m is drawn up to 0.11 m short. Walls hold "observed at T" for 85% only.
+5. **Unverified stretches of routes** cross a drop in 5 of 599 routes at 70 s, and in none of 654 at the end. The route's card says that they may.
+6. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a replica's rollback together with a tablet's silently loses a delta; this is reproduced. One more condition prevents it, but then 11 tests of permitted faults stall.
+   A lone survivor with a hole in its redo log and a damaged checkpoint lacks deltas, which is partly fixable. Both lie outside the fault model.
+7. **Incidents:** false patches at edges still accumulate over sorties, more slowly than before. A fault or the mission's end during a restoration fails the audit. On hardware, only `collect` reads landed drones' markers.
+   A sortie that issues over 1,000 numbers can repeat one of the next. One saved marker once ended [deleted with no recorded request](tablet/bugs/deletion-by-an-ambiguous-id.md); one possible cause is fixed, and neither is proven.
+8. **Clocks:** after every computer has restarted, only the tablet that resumed first says that its ages are unknown.
 
 ## The next gain on `field`
 
 [The time table](measurement/decisions/time-breakdown.md) has the figures. The top floor ends 40 to 50 s after its first climber, and [more scouts there gain nothing](exploration/decisions/climb.md). The tablet follows about 25 s later.
-Untried, in the order of promise:
+[A larger residual and a lower price gained nothing](nodes/decisions/coverage-broadcasts.md). Untried, in the order of promise:
 
-- Floors 1 to 8 lag 18 to 39 s since the coverage broadcasts, against 12 to 25 s. Try `forecast._RESIDUAL_CELL_COUNT` at 25.
-- Lower prices lost on the top floors, but that was before the shards started sooner. Prices by floor are untried.
+- The detail recall was the last limit to be met in 19 of 20 runs. Give surface away from the floors a higher gain.
+- Prices by floor.
 - Appends, their replies and conflict queries are not batched. Link sessions carry data one way only.
+- [Packets for dead relays](network/decisions/dead-ends.md#what-is-left) are forwarded until they expire, and detours may cost time at 50% loss.
+
+[Tuned voxel streaming](../docs/alternatives.md) is 15 s sooner on `field`, with half the bytes: replication, reads and writes are 10 of Tilemesh's 14.6 MB of messages. It has not flown `field-1000`.
 
 ## Missed targets
 
@@ -33,12 +37,13 @@ Most are single simulated runs.
 | Target | Result |
 |---|---|
 | `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | See [Performance](../docs/performance.md) |
-| `field-demo` in 55 s | 60 s in the median of five seeds, and 75 s at worst |
+| `field-demo` in 55 s | See [Performance](../docs/performance.md) |
 | `field-1000` in 310 s, within 45 s of explored | See [Performance](../docs/performance.md) |
 | 1,001 processes in real time | 0.77 on one host; [over 40% stalls on eight](runtime/decisions/thousand-processes.md) |
 | `field` on one channel | 3 of the top 28 shards had committed at 164 s. Waiting scouts saturate the entrance |
-| `field` with two floors destroyed | Four shards were stalled at 300 s, without an operator. Dead witnesses are replaced only after 30 s |
-| `field-hardware` in 300 s | Not flown whole. On an ideal mesh it is explored at 200 s, and 3 of 480 drones collide |
+| `field` with two floors destroyed, in 420 s | Ten shards were stalled at 320 s, without an operator; not traced. No acknowledged delta was lost |
+| `field` at 50% loss in 280 s | 235 s on one seed, and not by 310 s on another |
+| `field-hardware` in 300 s | One seed: [a shard lost four voters](replication/decisions/first-voters.md#dead-first-voters-stay-in-the-first-configuration), and needed the operator. The other eleven floors passed at 310 s. No scout ended as lost |
 | `field` detailed in 600 s | 18.4 dB at 480 s, of 22.2 needed. [Verification displaces the textures](nodes/decisions/colour-on-large-sites.md). Legible at 240 s on one seed |
 | Failover in 10 s, 20 s at worst | 10.3 and 29 s, until the next commit |
 | Intake of 14 kB/s, views under 10 s at four times the load | 13.1 to 13.9 kB/s; p90 19.7 s |
@@ -48,26 +53,29 @@ Most are single simulated runs.
 | No reachable space is left | A door at a corridor's end ranks 250th of 324 frontiers. Boxes of over 110,000 cells have only sectors |
 | 80% of `field-demo` verified; a route within 60 s | 41 to 48%, and 1 of 3 taps. One seed fell from 57 to 48%; not traced. Summing across scouts would reach at most 73% |
 | Five tablets | They do not delay the first, but had only 70 to 77% of a tower at 200 s |
-| A resurvey 20% faster | 60 to over 80 s, against 55 to 80 s. The pose match costs 15 s, and passages are not trusted unseen |
-| `change_recall` of 0.9 | 0.99 and 0.84 on the run that the rules were tuned on |
-| 35 browsers, each answer under 1 s | On a finished `field`: page 0.6 s, route 1.0 s, tile 1.2 s. **With ten new views a second, ten page loads had not ended after about a minute.** On a loaded host, a view costs 0.2 s for its floor's plan, under one lock, 1.6 s for the route graph and 0.3 s for the changes. Untried: plans by tile, and a limit on how often those are computed |
+| False changes under 1% of the floor | 1.2% in one of 29 sorties |
+| A resurvey 20% faster | 65 to 80 s, against 45 to 65 s. The pose match costs 15 s, and passages are not trusted unseen |
+| 35 browsers, each answer under 1 s | On a finished `field`: page 0.9 s, route 1.3 s, tile 0.8 s. **At 55 views a second, the page takes 7.7 s.** A plan costs 67 ms and a route graph 1 s, and the GIL probably limits the server. Untried: plans by tile, fused kernels and worker processes; see [the growing map](tablet/decisions/growing-map.md) |
 | The duplex in MuJoCo | Usable in 1 of 6 runs, before the search for doors was fixed. Three other buildings are |
-| CI in 12 minutes | 12 minutes and 16 seconds, and 295 CPU minutes |
-| Less source in `viewer/` and `model/sampling/` | Both have grown |
+| CI in 12 minutes | 13 minutes and 44 seconds in a clean clone, of which pytest takes 12, and 336 CPU minutes |
+| Less source in `viewer/` and `model/sampling/` | 13,000 lines against 8,900, and 3,700 against 3,250: findings, verified floor, coordinates and moved surface are new |
 
 ## Never flown
 
-- **`incident-demo` whole** takes about 7 CPU hours. A version with 12 drones and 130 s of radio time flew all 36 sorties with a clean audit.
-- **`incident` beyond its first 231 s.** Its first sortie was usable at 200 s (seed 3301). With `radio_time_s = 480` it was not usable by 430 s: the archive moves 2 kB/s, and leaders answer `BUSY`.
-  A later sortie at this size is unflown. Its comparisons bypass the write price.
+- **`incident-demo` whole.** [29 of its 36 sorties](../docs/incidents.md#measurements) were flown, at 4 minutes each, before the last fixes to sorties. Its summary listed withheld acknowledgements for one shard; not examined.
+- **`incident` as packaged, beyond its first 231 s.** Its first sortie was usable at 200 s (seed 3301). With `radio_time_s = 480` it was not usable by 430 s: the archive moves 2 kB/s, and leaders answer `BUSY`.
+  A later sortie's comparisons bypass the write price.
 - `field` with recalls, or with its scouts coming home; `pollard`; later sorties on adapters; `tilemesh mujoco` under drift.
-- No real autopilot, ROS node, thermal image or Foxglove application was tried. The fault searches do not set `sensor.thermal`, and `--tall` and `--recoveries` have not run since the shards' starts changed.
+- No real autopilot, ROS node, thermal image or Foxglove application was tried. The searches' layouts have no building of one floor, and no hall of `field`'s size has flown.
 
 ## Stalls and failing seeds
 
-- `testbed.faults.search --tall --seeds 7102`: [a cut-off pack turns back one relay at a time](exploration/bugs/relay-climbed-on-without-an-uplink.md).
-- **Faster floor changes made sound scouts with small sensors lost more often:** 9 of 72 at 16 x 12 pixels, against 2, and none at 64 x 48. [Its test](localization/bugs/thin-stairs-made-scouts-lost.md) is now an expected failure, as is one limit on unmarked drops at 20 s.
-- `LaunchSearch` seed 7740055: the search's own client follows a redirect for ever. By its code, a scout does not.
+- `testbed.faults.search --tall --seeds 8105`: six replicas with coarse sensors collide, and [three shards need the operator](testing/decisions/fault-search.md), which that mix forbids.
+- [A cut-off pack turns back one relay at a time](exploration/bugs/relay-climbed-on-without-an-uplink.md). Its seed 7102 passes only because the flights have changed.
+- In `field` as real processes with twelve further faults, one of 19,364 deltas had no outcome after 216 s. It was applied once, and its scout had flown three floors from a shard whose leader changed; not traced.
+- After half of the scouts are destroyed, the search for gaps is slow: one tower lacked 0.02 of its detail recall from 150 to 300 s. `field-demo` with a collapse at 25 s takes up to 105 s.
+- Most `field-demo` runs of `benchmarks.fault_missions failover` did not drain within 120 s; not traced. One sortie of two scouts wrote nothing: one collided, and the other never verified its pose.
+- A driver's scout that started 9 s late in a tiny building did not verify its pose within 30 s, although it read mapped tiles; not traced. No test covers a late driver, and `examples/site_mission.py` allows its processes only 5 s to start.
 - If all scouts restart before the first write in a building of three floors or more, the map starts much later.
 - A shard that loses four first voters at once needs the operator, as does one that loses both other members while a third copy is made.
 - Joined scouts save nothing for about 90 s when their own replicas take over. A recall's wave is serial: 260 s on a tower.
@@ -75,8 +83,9 @@ Most are single simulated runs.
 
 ## Tests and manual
 
-- **Weaker than before:** the thin-hazard flight (190 s), the followers' climb (a taught shaft), the tasked scout's delay, the turn of 5 degrees (20 s), a person's picture (55 s). Not examined: two occupancy tests, the ROS export test,
-  the sortie test's recall, the 16 x 12 restart test, and the bounds of unverified floor.
-- **No second reader:** the fixes of [the last check](testing/decisions/check-of-operations.md), the restart test of observation times, which now skips tiles that have changed, two planted bugs of the searches, and the tests of findings and homing.
-- **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. On a loaded host, the released driver's test, `test_host_faults.py` and the real-process loss of a tablet have failed.
-- Many test files are named after incidents. The manual's pictures are old, and so are most figures in `docs/performance.md` and `docs/guarantees.md`.
+- [The second reader's verdicts](testing/decisions/check-with-operators.md#second-reading) list the changed tests, and those that are weaker than they were.
+- **No second reader:** the product's changes to the explored share, the localizer's stalls, thin outliers and the confirmation of a later sortie's match. Nor has the independent checker's `two_live_copies`, which is weaker if all of a shard's disks are destroyed.
+  With sorties, that checker reads no superseded or lost logs.
+- **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. The thin-hazard test needs four verified routes, and had 1, 2, 2 and 10 on other trajectories.
+- FastAPI 0.173, which `pip install` now selects, prints two deprecation warnings for `docs_url` and `redoc_url`. The lock file has 0.171.
+- The figures on the manual's pages for the model, localization, exploration, network and devices were measured when those parts last changed, not on the final code.

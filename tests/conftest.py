@@ -17,8 +17,8 @@ LONG_TEST_PREFIXES = (
     "tests/independent/test_real_processes.py",
     "tests/missions/",
     "tests/replication/test_search.py",
-    "tests/runtime/test_host_faults.py",
-    "tests/viewer/test_map_safety.py",
+    "tests/runtime/hosts/test_host_faults.py",
+    "tests/viewer/navigation/test_seeded_buildings.py",
 )
 """Tests that take up to two minutes each, and share no costly fixture."""
 

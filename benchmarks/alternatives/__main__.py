@@ -40,7 +40,9 @@ PRINTED_KEYS: Final = (
     "peak_memory_bytes",
     "tablet_bytes",
     "tablet_bytes_at_usable",
+    "air_bytes_at_usable",
     "flight_bound_s",
+    "explored_s",
     "time_to_usable_s",
 )
 
@@ -58,6 +60,7 @@ def create_parser() -> argparse.ArgumentParser:
         "--tune", action="append", default=[], metavar="KEY=VALUE", help="a setting of the system"
     )
     parser.add_argument("--mode", choices=("run", "simulate"), default="run")
+    parser.add_argument("--workers", type=int, default=1, help="the simulator's processes")
     parser.add_argument("--stop-when-usable", action="store_true")
     return parser
 
@@ -94,6 +97,7 @@ def run_alternative(arguments: argparse.Namespace) -> AlternativeReport:
         arguments.output,
         arguments.mode,
         arguments.stop_when_usable,
+        arguments.workers,
     )
 
 

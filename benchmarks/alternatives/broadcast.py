@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Final
 
-from benchmarks.alternatives.transport import Kind
+from benchmarks.alternatives.endpoint import Kind
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.mission import TABLET_ID

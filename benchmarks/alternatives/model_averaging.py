@@ -13,8 +13,9 @@ import msgspec
 from msgspec import Meta
 
 from benchmarks.alternatives.broadcast import ChunkCache, plan_parents
+from benchmarks.alternatives.endpoint import Drone, Kind, Relay
 from benchmarks.alternatives.map_log import MapRow
-from benchmarks.alternatives.transport import Collector, Kind, MeshEndpoint, Relay, Sender, Uplink
+from benchmarks.alternatives.transport import Collector, Sender, Uplink
 from tilemesh.evaluation.scoring.scorer import MapUpdate
 from tilemesh.model import warm_up
 from tilemesh.model.field.tile_state import TileState
@@ -24,6 +25,7 @@ from tilemesh.model.scene_model import WORKING_MEMORY_BYTES, SceneModel
 from tilemesh.protocol.hardware import Node, Platform, SensorFrame, TrafficClass
 from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
 _CHUNK_BYTES: Final = 2000
@@ -58,7 +60,7 @@ class TileBatch(msgspec.Struct, array_like=True):
     tiles: list[tuple[int, bytes]]
 
 
-class AveragingScout(MeshEndpoint):
+class AveragingScout(Drone):
     def __init__(
         self,
         node_id: int,
@@ -74,14 +76,16 @@ class AveragingScout(MeshEndpoint):
         self._training_s = arrival_s if settings.skips_transit else 0.0
         self._model = SceneModel(plan.merge_rule, platform.charge_operations)
         self._samples = SampleStore(plan.grid, False, platform.charge_operations)
-        self._uplink = Uplink(self._mesh, platform.boot_id, self._counts, settings.min_timeout_s)
-        self._cache = ChunkCache(self._mesh, self._select_source)
+        self._uplink = Uplink(
+            self._raw_mesh, platform.boot_id, self._counts, 1, settings.min_timeout_s
+        )
+        self._cache = ChunkCache(self._raw_mesh, self._select_source)
         self._differences: dict[int, list[tuple[int, bytes]]] = defaultdict(list)
         self._chunk_count = self._round_index = 0
         self._uploaded_round = -1
         self._unsent_tiles: list[int] | None = None
 
-    def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+    def _handle_corrected_frame(self, now: float, frame: SensorFrame) -> None:
         if now >= self._training_s:
             self._samples.add_frame(frame)
 
@@ -102,7 +106,7 @@ class AveragingScout(MeshEndpoint):
         ]
         return self._platform.random.choice(relays) if relays else None
 
-    def _handle_message(self, now: float, source: int, message: bytes) -> None:
+    def _handle_payload(self, now: float, source: int, message: bytes) -> None:
         if message[0] == Kind.ACKNOWLEDGEMENT:
             self._uplink.handle_acknowledgement(now, message)
         else:
@@ -155,12 +159,12 @@ class CachingRelay(Relay):
         self, node_id: int, plan: MissionPlan, platform: Platform, now: float, parent: int
     ) -> None:
         super().__init__(node_id, plan, platform, now)
-        self._cache = ChunkCache(self._mesh, lambda now: parent)
+        self._cache = ChunkCache(self._raw_mesh, lambda now: parent)
 
     def get_memory_bytes(self) -> int:
         return super().get_memory_bytes() + self._cache.nbytes
 
-    def _handle_message(self, now: float, source: int, message: bytes) -> None:
+    def _handle_payload(self, now: float, source: int, message: bytes) -> None:
         self._cache.handle_message(now, source, message)
 
     def _run_tick(self, now: float) -> None:
@@ -182,15 +186,15 @@ class AveragingTablet(Collector):
         self._changed_tiles: set[int] = set()
         self._finished_scouts: set[int] = set()
         self._uploaded_s = float("inf")
-        self._cache = ChunkCache(self._mesh, lambda now: None)
+        self._cache = ChunkCache(self._raw_mesh, lambda now: None)
 
-    def _handle_message(self, now: float, source: int, message: bytes) -> None:
+    def _handle_payload(self, now: float, source: int, message: bytes) -> None:
         if message[0] == Kind.UPLOAD:
-            super()._handle_message(now, source, message)
+            super()._handle_payload(now, source, message)
         else:
             self._cache.handle_message(now, source, message)
 
-    def _handle_upload(self, now: float, sender: Sender, body: bytes) -> None:
+    def _handle_upload(self, now: float, sender: Sender, body: bytes) -> float:
         batch = msgspec.msgpack.decode(body, type=TileBatch)
         for tile, payload in batch.tiles:
             base = self._round_views[batch.round_index].get(tile, self._blank_view)
@@ -200,6 +204,7 @@ class AveragingTablet(Collector):
             self._uploaded_s = now
             if batch.is_last:
                 self._finished_scouts.add(sender.node_id)
+        return 1.0
 
     def _run_tick(self, now: float) -> None:
         scout_count = self._plan.drone_count - self._plan.replica_count
@@ -233,6 +238,11 @@ class ModelAveraging:
     scenario_overrides: Final = (f"swarm.memory_bytes={1 << 30}", "merge.rule=mean")
 
     def __init__(self, world: World, settings: AveragingSettings) -> None:
+        if world.scenario.swarm.is_exploring:
+            raise ScenarioError(
+                'model-averaging needs swarm.navigation = "planned": its rounds are timed by the '
+                "flight plan"
+            )
         self._world, self._settings = world, settings
         self._model = SceneModel(world.scenario.merge.rule)
         self._parents = plan_parents(world)

@@ -6,12 +6,13 @@ from pathlib import Path
 from typing import Any, Final, Literal, Protocol
 
 import msgspec
-import numpy as np
 
 from benchmarks.alternatives import map_log
 from tilemesh.evaluation.parallel import limit_workers
 from tilemesh.evaluation.reports.node_series import read_node_series, sum_counts
+from tilemesh.evaluation.reports.report import count_received_bytes, count_sent_bytes
 from tilemesh.evaluation.run_evaluation import list_outages
+from tilemesh.evaluation.scoring.ground_truth import create_run_truth
 from tilemesh.evaluation.scoring.scorer import MapUpdate, Scorer
 from tilemesh.evaluation.scoring.scores import FinalScores
 from tilemesh.evaluation.scoring.thresholds import SAMPLE_INTERVAL_S, STOP_AFTER_USABLE_S
@@ -58,7 +59,8 @@ class AlternativeReport(FinalScores, frozen=True, kw_only=True):
     end_s: float
     end_reason: str
     peak_memory_bytes: int
-    air_bytes_total: int
+    air_bytes: dict[str, int] | None
+    air_bytes_at_usable: dict[str, int] | None
     tablet_bytes: int
     tablet_bytes_at_usable: int | None
     counts: dict[str, int]
@@ -70,7 +72,7 @@ class LogScorer:
     """Scores the tablet's log one sample interval at a time."""
 
     def __init__(self, world: World, system: System, directory: RunDirectory) -> None:
-        self.scorer = Scorer(world)
+        self.scorer = Scorer(world, create_run_truth(world, directory))
         self._system, self._directory = system, directory
         self._scored_s = 0.0
 
@@ -97,6 +99,7 @@ def run_system(
     output_directory: Path,
     mode: Literal["run", "simulate"],
     stop_when_usable: bool,
+    worker_count: int,
 ) -> AlternativeReport:
     """Write the run files, `scores.jsonl` and `report.json` to `output_directory`."""
     directory = RunDirectory(output_directory)
@@ -104,6 +107,7 @@ def run_system(
     scout = next(n for n in world.flight_plan.flights if len(world.get_frame_times(n)))
     system.load_kernels(world.render_frame(scout, 0))
     options = RunOptions(
+        worker_count=worker_count,
         node_factory=system.create_node,
         disk_initializer=map_log.initialize_disk,
         monitor=log.should_stop if stop_when_usable else None,
@@ -118,7 +122,6 @@ def run_system(
     scores = log.scorer.finish(run.end_s, sensor_end_s, list_outages(plan, run))
     nodes = read_node_series(directory, plan)
     tablet, usable_s = nodes[TABLET_ID], scores.time_to_usable_s
-    tablet_bytes = tablet.received_bytes.sum(axis=1)
     records = [record for node in nodes for record in node.final_records]
     report = AlternativeReport(
         **msgspec.structs.asdict(scores),
@@ -134,11 +137,10 @@ def run_system(
         end_s=run.end_s,
         end_reason=run.end_reason,
         peak_memory_bytes=max(r.counters.peak_memory_bytes for r in records),
-        air_bytes_total=int(sum(node.sent_bytes[-1].sum() for node in nodes)),
-        tablet_bytes=int(tablet_bytes[-1]),
-        tablet_bytes_at_usable=(
-            None if usable_s is None else int(np.interp(usable_s, tablet.times_s, tablet_bytes))
-        ),
+        air_bytes=count_sent_bytes(nodes, run.end_s),
+        air_bytes_at_usable=count_sent_bytes(nodes, usable_s),
+        tablet_bytes=int(tablet.received_bytes[-1].sum()),
+        tablet_bytes_at_usable=count_received_bytes(tablet, usable_s),
         counts=dict(sum_counts([record.status.get("counts", {}) for record in records])),
         faults=run.faults,
     )

@@ -34,7 +34,7 @@ History = list[Occupancy]
 
 def collect_histories(world: World, node_id: int, settings: VoxelSettings) -> list[History]:
     flight = world.flight_plan.flights[node_id]
-    voxel_map = VoxelMap(world.grid, settings, 1 << 40, int, ignore_operations)
+    voxel_map = VoxelMap(world.grid, settings, ignore_operations)
     histories: dict[int, History] = {}
     tiles: set[int] = set()
     snapshot_s = flight.arrival_s + _INTERVAL_S

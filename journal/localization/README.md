@@ -21,7 +21,7 @@ Drift correction and lost scouts.
 | Entry | Bug |
 |---|---|
 | [ceiling-taken-for-a-turned-wall](bugs/ceiling-taken-for-a-turned-wall.md) | In small rooms, a scout with exact poses was lost for good |
-| [flown-steps-taken-for-jumps](bugs/flown-steps-taken-for-jumps.md) | Late frames, a fast autopilot or a stopped clock shifted exact poses |
+| [flown-steps-taken-for-jumps](bugs/flown-steps-taken-for-jumps.md) | Late frames, a fast autopilot, a stopped clock or a stalled host shifted exact poses |
 | [gaps-in-jumps-wipes-and-view-merges](bugs/gaps-in-jumps-wipes-and-view-merges.md) | Three gaps remain in the fixes for jumps, wipes and merged views |
 | [inverted-camera-disabled-the-turn-check](bugs/inverted-camera-disabled-the-turn-check.md) | With a camera that is mounted upside down, the turn check did nothing |
 | [jump-during-a-frames-delivery-was-taken-for-lag](bugs/jump-during-a-frames-delivery-was-taken-for-lag.md) | A jump of the odometry between a frame's exposure and its delivery was not undone |

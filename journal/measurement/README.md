@@ -8,6 +8,7 @@ Scoring, audits, baselines and reports.
 |---|---|
 | [baseline](decisions/baseline.md) | Speed is measured against the commit `baseline`, which fixes the flights, the limits and the scoring |
 | [alternatives](decisions/alternatives.md) | Compare with tuned voxel streaming and whole-model averaging, on the same flights and radios |
+| [voxel-streaming-in-the-field](decisions/voxel-streaming-in-the-field.md) | Voxel streaming flies Tilemesh's own exploration and mesh, and is usable sooner, on half the bytes |
 | [scoring](decisions/scoring.md) | Score with exact point-to-triangle distances, incrementally and during the flight |
 | [harder-physics](decisions/harder-physics.md) | Pose drift and a flight-time limit are switches, off by default |
 | [shared-channel](decisions/shared-channel.md) | Model transceivers as discrete events, in a process that drives the nodes' time |

@@ -36,5 +36,6 @@ Tiles, sampling, merging, coding and appearance.
 | [late-retraction-stopped-replicas](bugs/late-retraction-stopped-replicas.md) | A valid delta with a late retraction raised an error in each replica that applied it |
 | [merged-view-and-backlog-lose-rubble](bugs/merged-view-and-backlog-lose-rubble.md) | After a recovery, a merged view and a backlog removed each other's rubble |
 | [open-grids-became-floor](bugs/open-grids-became-floor.md) | Holes under an open grid of bars became floor |
+| [outliers-passed-for-bars](bugs/outliers-passed-for-bars.md) | Outliers passed for bars, and accumulated over an incident |
 | [single-patch-hole-stayed-closed](bugs/single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |
 | [small-fallen-deck-counted-as-an-obstacle](bugs/small-fallen-deck-counted-as-an-obstacle.md) | After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop (partly open) |

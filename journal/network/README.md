@@ -17,6 +17,7 @@ Links, medium access and routes.
 | [request-layer](decisions/request-layer.md) | One level of suspicion, and one place for timeouts |
 | [scoped-routes](decisions/scoped-routes.md) | Routes to the nearest relays only |
 | [old-offers](decisions/old-offers.md) | Forward by position to distant and flying relays, since their offers are old |
+| [dead-ends](decisions/dead-ends.md) | Leave a dead end by detours, and request a route only if those fail |
 | [air-bytes](decisions/air-bytes.md) | Ask for a lost acknowledgement, give scouts one channel, and confirm no periodic report |
 | [tablet-intake](decisions/tablet-intake.md) | Advertise each path's queue delay, and spread the feed by it |
 

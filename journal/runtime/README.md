@@ -60,6 +60,7 @@ Drivers, hosts, clocks and commands.
 | [odd-readings](bugs/odd-readings.md) | One odd value from a driver or a caller ended a node, the report or the interpreter |
 | [operator-commands-hid-failures](bugs/operator-commands-hid-failures.md) | `plan`, `recover` and `collect` hid four failures |
 | [page-address-after-restart](bugs/page-address-after-restart.md) | A restart of the tablet's host locked out every client |
+| [pose-errors-add-up-over-sorties](bugs/pose-errors-add-up-over-sorties.md) | Pose errors add up after about 20 sorties (open) |
 | [power-cut-emptied-telemetry](bugs/power-cut-emptied-telemetry.md) | A real power cut made a run impossible to audit |
 | [power-cut-ended-the-salvage](bugs/power-cut-ended-the-salvage.md) | A power cut during the salvage of a damaged database lost its whole log |
 | [read-only-run-directory](bugs/read-only-run-directory.md) | A write-protected run was unreadable, and reported as lost data |

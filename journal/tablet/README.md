@@ -11,11 +11,13 @@ Plans, routes, markers, the page and exports.
 | [floor-completeness](decisions/floor-completeness.md) | Count unknown space only where explored space opens into it, inside the finished sides |
 | [viewer-changes](decisions/viewer-changes.md) | Announce a change by comparing each tile's cells with its history |
 | [viewer-field-use](decisions/viewer-field-use.md) | Keep drafts in the browser, print holes above labels, and batch identical reads |
+| [growing-map](decisions/growing-map.md) | Share computations, read the map when a request's turn comes, and never route on an old graph |
 | [viewer-floor-plans](decisions/viewer-floor-plans.md) | Derive plans from cells and surface together, and widen holes by one pixel |
 | [textured-views](decisions/textured-views.md) | Bake atlases for the nearest tiles, and ray-cast pictures on the server |
 | [viewer-routes](decisions/viewer-routes.md) | People walk on pixels of surface and drones fly in cells, with one search |
 | [observation-times](decisions/observation-times.md) | Observation times instead of "current" |
 | [operator-registers](decisions/operator-registers.md) | All operator state is one store of multi-value registers |
+| [markers-across-sorties](decisions/markers-across-sorties.md) | A tablet proves that it has an earlier sortie's markers, or says that it may lack them |
 | [volume-accounting](decisions/volume-accounting.md) | Progress accounts for the whole search box |
 | [handover](decisions/handover.md) | Filter one history of changes by sortie, and mark stairs only beside a wall |
 | [map-coordinates](decisions/map-coordinates.md) | Keep nodes in local metres, and convert on the tablet |
@@ -44,6 +46,7 @@ Plans, routes, markers, the page and exports.
 | [deck-numbers-shift](bugs/deck-numbers-shift.md) | A deck's number changes when a lower deck appears |
 | [decks-on-no-plan](bugs/decks-on-no-plan.md) | Split levels and roof decks were on no plan, while the building was Complete |
 | [deleted-marker-returned-after-a-repeated-edit](bugs/deleted-marker-returned-after-a-repeated-edit.md) | A deleted marker returned under a new number after a repeated edit (narrowed) |
+| [deletion-by-an-ambiguous-id](bugs/deletion-by-an-ambiguous-id.md) | A request could delete another marker that had the same number |
 | [dialog-called-a-stall-healed](bugs/dialog-called-a-stall-healed.md) | After the tablet's restart, the recovery dialog said "No longer stalled" of stalled regions |
 | [dismissal-hid-a-second-collapse](bugs/dismissal-hid-a-second-collapse.md) | A second collapse beside a dismissed one was never announced |
 | [dock-cut-off-its-hall](bugs/dock-cut-off-its-hall.md) | A dock of 1.3 m cut its whole hall off at that height |

@@ -17,6 +17,7 @@ Fault searches, checkers and CI.
 | [check-of-the-redesigns](decisions/check-of-the-redesigns.md) | An independent check of the redesigns |
 | [check-of-incidents](decisions/check-of-incidents.md) | An independent check of sorties, archives and tablets, and a second reading of two arguments |
 | [check-of-operations](decisions/check-of-operations.md) | An independent check of early votes, overlapping sorties, orders, findings and adapters, and a second reading of changed tests |
+| [check-with-operators](decisions/check-with-operators.md) | One repeatable check on real processes, with HTTP clients on every tablet, and a second reading of the weaker tests |
 | [ci-time](decisions/ci-time.md) | CI in 12 minutes instead of 19 |
 
 ## Bugs

@@ -267,7 +267,7 @@ class Swarm:
                         is_landed=phases[relay] > FlightPhase.FLYING,
                         distance_m=distances_m[relay, node_id],
                         cost=1.0,
-                        heard_s=self.t,
+                        received_at=self.t,
                         tablet_cost=costs[relay],
                         is_search_blocked=nodes[relay].is_search_blocked,
                     )

@@ -166,11 +166,14 @@ class Case:
     """The operator approves each recovery that the tablet offers."""
     allows_recovery: bool = False
     """The faults exceed the fault model, so the operator recovers each shard that cannot heal."""
+    has_thermal: bool = False
+    """Drones also report people, by alerts and in their deltas."""
 
     def create_world(self):
         template = self.layout.build_template()
         document = msgspec.to_builtins(template.scenario)
         document["radio"] |= self.radio
+        document["sensor"]["thermal"] = self.has_thermal
         document["replication"] |= self.replication
         document |= {"seed": self.seed, "duration_s": self.duration_s, "drain_s": self.drain_s}
         document |= {"merge": self.merge, "faults": self.faults}

@@ -223,7 +223,8 @@ class DisturbedSimulator(Simulator):
             self._intercept_messages(node_id, node._mesh)
             self._intercept_fits(node._context.model)
             if node_id in plan.scout_ids:
-                self._intercept_verdicts(node._verification)
+                self._intercept_writer(node._verification)
+                self._intercept_writer(node._findings)
             return node
 
         max_offset_s, uniform = self._case.max_clock_offset_s, self._random.uniform
@@ -245,8 +246,8 @@ class DisturbedSimulator(Simulator):
         model.fit_delta = wrap_fit(model.fit_delta, 1)
         model.appearance.create_delta = wrap_fit(model.appearance.create_delta, 2)
 
-    def _intercept_verdicts(self, writer):
-        """The writer compares its verdicts with the base itself, and the model only codes them."""
+    def _intercept_writer(self, writer):
+        """It compares its verdicts or reports with the base, and the model only codes them."""
         fit_delta = writer._fit_delta
 
         def fit_and_record(now, tile, version, base):

@@ -1,10 +1,14 @@
-"""Bugs that the search must catch. Each function plants one through a `pytest.MonkeyPatch`."""
+"""Bugs that the search must catch. Each function injects one through a `pytest.MonkeyPatch`."""
 
 import sqlite3
 
 import msgspec
 
-from testbed.replication.mutations import SLOW_APPLY_PLANTS, count_any_majority, time_out_slow_copy
+from testbed.replication.mutations import (
+    SLOW_APPLY_MUTATIONS,
+    count_any_majority,
+    time_out_slow_copy,
+)
 from tilemesh.nodes.scout.evidence import Evidence
 from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
 from tilemesh.nodes.tablet.map_writer import MapWriter
@@ -18,7 +22,7 @@ from tilemesh.replication.raft.group import Group
 from tilemesh.replication.raft.leader import Leader
 from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.service import ReplicationService
-from tilemesh.replication.sharding.launch import Dormancy
+from tilemesh.replication.sharding.launch import ElectionDelay
 from tilemesh.replication.sharding.placement import Placement
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer
@@ -53,11 +57,11 @@ def acknowledge_one_copy(patch):
 
 
 def acknowledge_inherited_entry(patch):
-    patch.setattr(*SLOW_APPLY_PLANTS["inherited_entry_unconfirmed"])
+    patch.setattr(*SLOW_APPLY_MUTATIONS["inherited_entry_unconfirmed"])
 
 
 def ignore_restart_after_commit(patch):
-    patch.setattr(*SLOW_APPLY_PLANTS["restart_after_commit_ignored"])
+    patch.setattr(*SLOW_APPLY_MUTATIONS["restart_after_commit_ignored"])
 
 
 def skip_fsync(patch):
@@ -140,7 +144,7 @@ def omit_tablet_witness(patch):
 
 def write_in_one_pack(patch):
     """Shards start at the entrance, and acknowledge while their members fly side by side."""
-    patch.setattr(Dormancy, "is_over", lambda self, now: True)
+    patch.setattr(ElectionDelay, "is_over", lambda self, now: True)
     patch.setattr(WriteServer, "check_spread", lambda self, now: True)
 
 
@@ -209,9 +213,9 @@ def skip_restoration(patch):
     patch.setattr(Restorer, "_restore_logs", lambda self: iter(()))
 
 
-PLANTS = {
-    plant.__name__: plant
-    for plant in (
+MUTATIONS = {
+    mutation.__name__: mutation
+    for mutation in (
         skip_duplicate_check,
         check_age_before_duplicate,
         acknowledge_one_copy,

@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 from testbed.replication.copies import CopyCounter
+from tilemesh.model.codec.sections import Section, join_sections, split_sections
 from tilemesh.protocol.messages import Submit
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.records import CorruptRecordError
@@ -63,10 +64,18 @@ class OnlineChecker:
             )
 
     def check_bases(self, history):
-        """Each payload must come from a fit on the base that the audit verifies in the history."""
+        """Each payload must come from a fit on the base that the audit verifies in the history.
+
+        Searched floor may be attached to it afterwards, since that depends on no base.
+        """
         for delta_id, submit in self._submits.items():
             event = history.submits.get(str(delta_id))
-            if event is not None and (submit.payload, event.base_digest) not in self._fits:
+            sections = split_sections(submit.payload, Section)
+            sections.pop(Section.FINDINGS, None)
+            payloads = submit.payload, join_sections(sections)
+            if event is not None and self._fits.isdisjoint(
+                (p, event.base_digest) for p in payloads
+            ):
                 self.violations.append(
                     f"promise 4: the payload of delta {delta_id} was not fitted on its base"
                 )

@@ -6,6 +6,7 @@ python -m testbed.faults.search --field --seeds 0:700
 python -m testbed.faults.search --tall --seeds 0:100
 python -m testbed.faults.search --recoveries --seeds 0:700
 python -m testbed.faults.search --compound --seeds 0:700
+python -m testbed.faults.search --field --thermal --seeds 0:100
 """
 
 import argparse
@@ -16,13 +17,15 @@ import sys
 import time
 import traceback
 from collections import Counter
+from dataclasses import replace
+from functools import partial
 
 import pytest
 
 from testbed.faults.cases import create_case
 from testbed.faults.compound_cases import create_compound_case
 from testbed.faults.field_cases import create_field_case, create_tall_case
-from testbed.faults.mutations import PLANTS
+from testbed.faults.mutations import MUTATIONS
 from testbed.faults.recovery_cases import create_recovery_case
 from testbed.faults.verdict import Verdict, check_case
 from tilemesh.evaluation.parallel import map_in_workers
@@ -53,6 +56,10 @@ def run_case(case, output_directory):
         signal.setitimer(signal.ITIMER_VIRTUAL, 0)
 
 
+def create_thermal_case(create, seed):
+    return replace(create(seed), has_thermal=True)
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(description="Search for faults that break a promise.")
     parser.add_argument("--seeds", type=parse_seeds, required=True, help=parse_seeds.__doc__)
@@ -60,9 +67,12 @@ def parse_arguments():
     parser.add_argument("--tall", action="store_true", help="The same, beyond the routes' scope.")
     parser.add_argument("--recoveries", action="store_true", help="Recover during a partition.")
     parser.add_argument("--compound", action="store_true", help="Fail disks, and overlap faults.")
+    parser.add_argument("--thermal", action="store_true", help="Add reports of people to any mix.")
     parser.add_argument("--workers", type=int, default=os.cpu_count())
     parser.add_argument("--output", help="Keep the run directory of a single seed here.")
-    parser.add_argument("--plant", choices=PLANTS, help="Plant a bug, to see how often it shows.")
+    parser.add_argument(
+        "--mutation", choices=MUTATIONS, help="Inject a bug, to see how often it shows."
+    )
     arguments = parser.parse_args()
     if not arguments.seeds or (arguments.output and len(arguments.seeds) > 1):
         parser.error("--seeds must name at least one seed, and exactly one with --output")
@@ -79,8 +89,10 @@ def main():
         create, option = create_recovery_case, " --recoveries"
     if arguments.compound:
         create, option = create_compound_case, " --compound"
-    if arguments.plant:
-        PLANTS[arguments.plant](pytest.MonkeyPatch())
+    if arguments.thermal:
+        create, option = partial(create_thermal_case, create), f"{option} --thermal"
+    if arguments.mutation:
+        MUTATIONS[arguments.mutation](pytest.MonkeyPatch())
     if len(seeds) == 1:
         pprint.pp(create(seeds[0]), width=100)
     start_s, counts, failed_seeds = time.monotonic(), Counter(), []

@@ -11,6 +11,8 @@ from testbed.missions.flights import list_violations
 from tilemesh.evaluation.audit.run_audit import audit_history
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.parallel import limit_workers
+from tilemesh.model.findings.reports import PERSON_RADIUS_M, measure_separation, read_findings
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.runtime.tablet_views import read_tablet_views
 
 _REPLICA_COUNTERS = (
@@ -47,6 +49,8 @@ def check_case(case, output_directory=None):
         violations = [*record.violations, *simulator.checker.violations, *audit.violations]
         violations += _check_samples(simulator)
         violations += [f"progress: {t}" for t in _check_progress(simulator, record, history)]
+        if case.has_thermal:
+            violations += _check_people(simulator)
         if case.is_field or simulator.operator.recovered_shards:
             observations = load_observations(directory.path)
             destroyed_logs = simulator.injector.destroyed_logs
@@ -69,6 +73,26 @@ def _check_samples(simulator):
         samples = scout.status["samples"]
         if samples["observed"] != sum(samples.values()) - samples["observed"]:
             yield f"samples: the states of {scout.node} do not add up: {samples}"
+
+
+def _check_people(simulator):
+    """The tablet lists everyone of whom its map has a report, each under a number of their own."""
+    if not _list_survivors(simulator, "tablet"):
+        return
+    directory = simulator.mission.directory
+    with closing(directory.open_database("tablet")) as database:
+        candidates = TabletStore(database).read_status().people
+    simulator.counts["people"] = len(candidates)
+    numbers = [candidate.number for candidate in candidates if candidate.number]
+    if len(set(numbers)) < len(numbers):
+        yield f"people: a number names two candidates: {numbers}"
+    positions = [report.position for candidate in candidates for report in candidate.reports]
+    for view in read_tablet_views(directory).views:
+        for report in read_findings(view.data).reports:
+            if not any(
+                measure_separation(report.position, p) <= PERSON_RADIUS_M for p in positions
+            ):
+                yield f"people: the tablet lists nobody for {report} of tile {view.tile}"
 
 
 def _check_progress(simulator, record, history):

@@ -28,6 +28,13 @@ def count_records(observations):
     return dict(counts)
 
 
+def print_violations(violations):
+    for name, messages in violations.items():
+        print(f"FAILED {name}: {len(messages)} violations")
+        for message in messages[:PRINTED_VIOLATIONS_PER_CHECK]:
+            print(f"  {message}")
+
+
 def main(arguments=None):
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("run_directory", type=Path)
@@ -37,10 +44,7 @@ def main(arguments=None):
     except (OSError, ValueError) as error:
         parser.error(f"cannot read {run_directory}: {error}")
     violations = find_violations(observations)
-    for name, messages in violations.items():
-        print(f"FAILED {name}: {len(messages)} violations")
-        for message in messages[:PRINTED_VIOLATIONS_PER_CHECK]:
-            print(f"  {message}")
+    print_violations(violations)
     print(f"Records: {count_records(observations)}")
     is_too_short = not observations.sorties and observations.settled_s <= 0
     if is_too_short:

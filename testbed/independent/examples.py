@@ -1,4 +1,4 @@
-"""A minimal valid record, in which tests plant defects for the checker."""
+"""A minimal valid record, in which tests inject defects for the checker."""
 
 from testbed.independent.observations import Observations
 from testbed.independent.violations import find_violations

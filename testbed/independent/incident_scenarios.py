@@ -83,6 +83,27 @@ def create_stranded_scenario(seed):
     return scenario | {"name": f"stranded-{seed}", "faults": scenario["faults"] + losses}
 
 
+def create_handover_scenario(seed):
+    """One tablet misses the end of sortie 0, and the other the start of sortie 1."""
+    rng, scenario = random.Random(f"handover {seed}"), create_scenario(seed)
+    first_number, at_s = rng.randrange(2), rng.uniform(30, 70)
+    outages = [
+        (at_s, first_number, RADIO_TIME_S + 5 - at_s),
+        (SORTIE_INTERVAL_S, 1 - first_number, rng.uniform(20, 35)),
+    ]
+    faults = [
+        create_fault(t, rng.choice(("crash", "out_of_range")), "tablet", tablet=n, duration_s=span)
+        for t, n, span in outages
+    ]
+    return scenario | {
+        "name": f"handover-{seed}",
+        "duration_s": SORTIE_INTERVAL_S + RADIO_TIME_S + 15,
+        "tablets": scenario["tablets"][:1],
+        "sorties": [scenario["sorties"][0] | {"entrance": 0}],
+        "faults": faults,
+    }
+
+
 def create_overlapping_scenario(seed):
     """Sortie 1 only joins sortie 0. Sortie 2 joins it too, and has its own logs by 265 s."""
     rng, scenario = random.Random(f"overlap {seed}"), create_scenario(seed)

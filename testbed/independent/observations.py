@@ -179,13 +179,16 @@ class Observations:
         return shards
 
     def list_members(self, tile, start_s, end_s):
-        """Return the replicas that may have been members of the shard of `tile` in that period."""
+        """Return the replicas that may have been members of the shard of `tile` in that period.
+
+        If only archives are left of that shard, no disk names it, so those of all shards count.
+        """
         if self.replica_count <= 3:
             return set(map(get_replica_name, range(1, self.replica_count + 1)))
         return {
             member
             for shard, members, first_s, last_s in self.memberships
-            if shard == self.tile_shards.get(tile) and first_s <= end_s and start_s <= last_s
+            if shard == self.tile_shards.get(tile, shard) and first_s <= end_s and start_s <= last_s
             for member in members
         }
 

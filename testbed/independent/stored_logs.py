@@ -11,6 +11,7 @@ EPOCH_STRIDE = 1_000_000
 _TERMS_PER_EPOCH = _SHARD_LIMIT = 2**16
 _TERM_OFFSET = 5
 """After the checksum and the header of the array."""
+_OWNER_TAG_PREFIX = b"\xc1tag"
 _RESTORED_DELTA_HEADER = b"\x9b\x09"
 """An array of eleven, and its tag. After the delta id, the eighth field is the first version."""
 _APPLIED_SHARD_RECORD = b"\x93\x00\xc2\xce\xff\xff\xff\xff"
@@ -40,11 +41,11 @@ def open_read_only(path):
 
 
 def read_delta_rows(path, delta):
-    """Return (shard, index, record) for each log record of `delta`, archived or not."""
+    """Return (shard, index, value) for each log record of `delta`, archived or not."""
     query = "SELECT shard, log_index, record FROM log WHERE instr(record, ?)"
     with open_read_only(path) as database:
         rows = database.execute(query, (encode_delta_id(delta),)).fetchall()
-    return [(_get_shard(key), index, record) for key, index, record in rows]
+    return [(_get_shard(key), index, _get_value(record)) for key, index, record in rows]
 
 
 def read_original_versions(path, delta):
@@ -93,6 +94,11 @@ def copy_as_applied(path, output_path, archive_number):
             if is_intact and ~min(key, 0) // _SHARD_LIMIT + 1 == archive_number:
                 _write_record(copy, "log", _get_shard(key), index, record[4:])
                 _write_record(copy, "shards", _get_shard(key), 0, _APPLIED_SHARD_RECORD)
+
+
+def _get_value(record):
+    """The checksum and the owner's tag differ between the replicas that store one entry."""
+    return record[4:-8] if record[-8:-4] == _OWNER_TAG_PREFIX else record[4:]
 
 
 def _get_shard(key):

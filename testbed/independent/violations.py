@@ -40,8 +40,11 @@ def select_checks(observations):
     return INCIDENT_CHECKS if observations.sorties else CHECKS
 
 
-def find_violations(observations):
+def run_checks(checks, observations):
     """Return the messages of each check that fails, by its name."""
-    checks = select_checks(observations)
     results = {name: list(check(observations)) for name, check in checks.items()}
     return {name: messages for name, messages in results.items() if messages}
+
+
+def find_violations(observations):
+    return run_checks(select_checks(observations), observations)

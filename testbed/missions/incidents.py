@@ -7,6 +7,7 @@ from unittest import mock
 import msgspec
 
 from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.runtime.faults.injector import FaultInjector
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
@@ -48,6 +49,21 @@ def patch_landings(entrance):
     """Every drone counts as landed at `entrance`. With None, every disk ends with its radio."""
     target = "tilemesh.runtime.faults.injector.find_landing_entrance"
     return mock.patch(target, return_value=entrance)
+
+
+def keep_destroyed_logs():
+    """Let the audit verify reads of deltas that were destroyed before their acknowledgement.
+
+    The saved logs count as no copy of an acknowledged delta.
+    """
+    damage_disk = FaultInjector._damage_disk
+
+    def save_and_damage_disk(injector, index, node_id):
+        if injector._events[index].fault.kind == "destroy":
+            injector._lost_logs.save_logs(injector._mission.names[node_id])
+        damage_disk(injector, index, node_id)
+
+    return mock.patch.object(FaultInjector, "_damage_disk", save_and_damage_disk)
 
 
 def create_recovering_options(output_directory):

@@ -1,9 +1,11 @@
 """Flies patrols through a hall in which slabs fall on the floor and a part of the ceiling sags."""
 
+import itertools
 from pathlib import Path
 
 import numpy as np
 import trimesh
+from scipy.spatial import KDTree
 
 from testbed.hazard_buildings import create_box, create_deck
 from tilemesh.model.scene_model import SceneModel
@@ -19,7 +21,17 @@ LENGTH_M, WIDTH_M, HEIGHT_M = 16, 12, 2.7
 CHANGE_S = 50
 
 
-def create_hall(floor_m, boxes=()):
+def create_rubble(box, lift_m):
+    """Return blocks of 0.4 m at random heights and tilts on the footprint of `box`."""
+    random, (x0, y0, floor_m, x1, y1, _) = np.random.default_rng(0), box
+    blocks = []
+    for x, y in itertools.product(np.arange(x0, x1 - 0.2, 0.4), np.arange(y0, y1 - 0.2, 0.4)):
+        top_m, rise_m = floor_m + lift_m + random.uniform(0.15, 0.45), random.uniform(-0.12, 0.12)
+        blocks.append(create_box(x, y, floor_m - 0.15, x + 0.4, y + 0.4, top_m, rise_m))
+    return blocks
+
+
+def create_hall(floor_m, boxes=(), rubble=()):
     """Return a hall whose floor is `floor_m` above the bottom of the grid.
 
     A box whose top is under its bottom is floor that has sunk.
@@ -29,6 +41,7 @@ def create_hall(floor_m, boxes=()):
     bottom_m = min([floor_m, *(box[5] for box in pits)])
     parts = [create_box(0.2, 0.2, bottom_m, x - 0.2, y - 0.2, z)]
     parts += [create_box(*box) for box in boxes if box not in pits]
+    parts += rubble
     if pits:
         holes = [(*box[:2], *box[3:5]) for box in pits]
         parts += create_deck((0.2, 0.2, x - 0.2, y - 0.2), bottom_m, floor_m, holes)
@@ -57,9 +70,18 @@ def draw_boxes(random, floor_m, thickness_m):
 
 
 class ChangingWorld(World):
-    def __init__(self, floor_m, boxes, *overrides):
+    def __init__(self, floor_m, boxes, *overrides, is_rubble=False):
+        """With `is_rubble`, the floor's boxes are heaps whose tops move by the boxes' heights."""
         scenario = load_scenario(Path(__file__).with_name("moved_surface.toml"), overrides)
         before, after = create_hall(floor_m), create_hall(floor_m, boxes)
+        if is_rubble:
+            heaps = [box for box in boxes if box[2] == floor_m]
+            before, after = (
+                create_hall(
+                    floor_m, (), [b for h in heaps for b in create_rubble(h, share * (h[5] - h[2]))]
+                )
+                for share in (0, 1)
+            )
         super().__init__(scenario, before, plan_flights(scenario, before))
         self.collapse_times_s = (CHANGE_S,)
         self._buildings.append(after)
@@ -88,3 +110,16 @@ def measure_moved_fraction(triangles, box, floor_m):
     offsets_m *= np.sign(top_m - bottom_m)
     is_moved = is_inside & (-abs(top_m - bottom_m) / 2 < offsets_m) & (offsets_m < 0.1)
     return abs(areas[is_moved].sum()) / np.prod(high - low)
+
+
+def measure_rubble_error(triangles, box, lift_m):
+    """Return the median height error of a heap's mapped top, and the p90 of its magnitude."""
+    (centers, areas), blocks = triangles, trimesh.util.concatenate(create_rubble(box, lift_m))
+    low, high = np.add(box[:2], 0.3), np.subtract(box[3:5], 0.3)
+    is_top = ((centers[:, :2] > low) & (centers[:, :2] < high)).all(axis=1) & (areas > 0)
+    is_top &= centers[:, 2] < box[2] + 1
+    tops = blocks.triangles_center[blocks.face_normals[:, 2] > 0.5]
+    nearest = KDTree(tops[:, :2]).query(centers[is_top, :2])[1]
+    errors_m = centers[is_top, 2] - tops[nearest, 2]
+    weighted = {"weights": areas[is_top], "method": "inverted_cdf"}
+    return np.quantile(errors_m, 0.5, **weighted), np.quantile(abs(errors_m), 0.9, **weighted)

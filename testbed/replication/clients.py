@@ -105,6 +105,8 @@ class Writer(Client):
         self._lowest_version = 0
         self._versions = Counter()
         self._indexes = {}
+        self._timeout_count = 0
+        """Of the current request."""
         self._targets = {s: members[0] for s, members in enumerate(cluster.placement.members)}
         cluster.schedule(cluster.random.random(), self._start_read)
 
@@ -118,8 +120,12 @@ class Writer(Client):
             self._handle_outcome(message)
         elif isinstance(message, Redirect):
             leader = message.leader
+            is_current = request and message.shard == self._shard
+            is_searching = is_current and self._timeout_count > len(self.cluster.replicas)
+            if is_searching and leader is None and source not in message.members:
+                return  # Like a scout, it tries the other replicas once those members are silent.
             self._targets[message.shard] = leader or self.cluster.random.choice(message.members)
-            if request and message.shard == self._shard:
+            if is_current:
                 self._retry_after(message.pause_s or (0.1 if leader else 0.7))
         elif isinstance(request, ReadRequest) and message.request_id == request.request_id:
             if isinstance(message, ReadReply):
@@ -137,7 +143,7 @@ class Writer(Client):
         random = self.cluster.random
         tile = random.randrange(self.cluster.plan.grid.tile_count)
         shard = self.cluster.placement.tile_shards[tile]
-        self._sequence += 1
+        self._sequence, self._timeout_count = self._sequence + 1, 0
         min_version = self._lowest_version = self._versions[tile]
         min_index = random.choice([self._indexes.get(shard), 0, None])
         if min_index is None:
@@ -158,6 +164,7 @@ class Writer(Client):
             return
         cluster, message = self.cluster, self._withdrawal or self._request
         if is_timeout:
+            self._timeout_count += 1
             self._targets[self._shard] = self._targets[self._shard] % len(cluster.replicas) + 1
         if attempt is not None and isinstance(message, Submit) and cluster.random.random() < 0.2:
             message = create_outcome_query(message)

@@ -265,7 +265,7 @@ class Cluster:
         if replica and replica.mesh and (source, destination) not in self.cut_links:
             replica.mesh.routed_s[source] = self.now
             if not is_lost and self.distant_ids.isdisjoint((source, destination)):
-                replica.mesh.heard_s[source] = self.now
+                replica.mesh.received_at[source] = self.now
 
     def _may_diverge(self, shard):
         return self.allows_divergence or shard in self.recovered_shards

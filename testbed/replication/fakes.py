@@ -154,6 +154,7 @@ class FakePlatform:
         self.random = random.Random(seed)
         self.boot_id = self.random.getrandbits(32)
         self.is_launch_boot, self.waited_s = False, 0.0
+        self.follows_unmeasured_outage = False
 
     def charge_operations(self, operation_count):
         pass
@@ -162,9 +163,9 @@ class FakePlatform:
 class FakeMesh:
     def __init__(self, cluster, node_id):
         self._cluster, self._node_id = cluster, node_id
-        self.heard_s = {}
+        self.received_at = {}
         self.routed_s = dict.fromkeys(cluster.nodes, cluster.now)
-        """Like `heard_s`, by the cluster's clock."""
+        """Like `received_at`, by the cluster's clock."""
         self.load = 0.0
         self.starved_class = None
         self.relay_delay_s = 0.0
@@ -181,7 +182,7 @@ class FakeMesh:
 
     def get_last_heard(self, node_id):
         offset_s = self._cluster.nodes[self._node_id].clock_offset_s
-        return self.heard_s.get(node_id, -math.inf) + offset_s
+        return self.received_at.get(node_id, -math.inf) + offset_s
 
     def estimate_cost(self, node_id):
         age_s = self._cluster.now - self.routed_s.get(node_id, -math.inf)

@@ -55,7 +55,7 @@ def ignore_silent_member(self):
     )
 
 
-PLANTS = {
+MUTATIONS = {
     "no_duplicate_check": (StateMachine, "find_outcome", lambda self, delta_id: None),
     "age_before_duplicate": (
         StateMachine,
@@ -73,7 +73,7 @@ PLANTS = {
     "no_recovery": (Group, "__init__", resume_incarnation),
 }
 
-HEALING_PLANTS = {
+HEALING_MUTATIONS = {
     "removed_member_not_awaited": (Leader, "propose_configuration", await_only_new_members),
     "commit_before_own_configuration": (
         Leader,
@@ -112,7 +112,7 @@ HEALING_PLANTS = {
     "empty_disk_counts_as_intact": (quorum, "is_intact", lambda voter, responder: True),
 }
 
-SEAL_PLANTS = {
+SEAL_MUTATIONS = {
     "commit_while_sealed": (Configuration, "allows_commits", property(lambda c: bool(c.in_sync))),
     "seal_omits_committed_entries": (Reconfigurer, "_find_sealed_end", seal_too_early),
     "any_log_passes_the_seal": (
@@ -122,17 +122,17 @@ SEAL_PLANTS = {
     ),
 }
 
-OLD_DISKS_PLANT = (Election, "has_committed_entries", ignore_silent_member)
-ONE_OLD_DISK_PLANT = (quorum, "tolerates_two_old_disks", lambda *_: True)
-NO_SPREAD_PLANT = (WriteServer, "check_spread", lambda self, now: True)
+OLD_DISKS_MUTATION = (Election, "has_committed_entries", ignore_silent_member)
+ONE_OLD_DISK_MUTATION = (quorum, "tolerates_two_old_disks", lambda *_: True)
+NO_SPREAD_MUTATION = (WriteServer, "check_spread", lambda self, now: True)
 
-FORGETFUL_TABLET_PLANT = (witness._WitnessLog, "save_record", lambda self: None)
-"""It needs a replica's rollback beside the tablet's restart, so `test_recovery.py` scripts it."""
+FORGETFUL_TABLET_MUTATION = (witness._WitnessLog, "save_record", lambda self: None)
+"""It needs a replica's rollback beside the tablet's restart, so `test_restarts.py` scripts it."""
 
-FORMER_VOTER_PLANT = (Group, "forget_votes", lambda self: None)
-"""It shows only after several rare steps, so `test_recovery.py` scripts them."""
+FORMER_VOTER_MUTATION = (Group, "forget_votes", lambda self: None)
+"""It shows only after several rare steps, so `test_restarts.py` scripts them."""
 
-SLOW_APPLY_PLANTS = {
+SLOW_APPLY_MUTATIONS = {
     "inherited_entry_unconfirmed": (
         WriteServer,
         "_is_confirmed",

@@ -1,6 +1,6 @@
 """Tablets that edit markers through real holders, on a lossy network with random faults.
 
-python -m testbed.replication.registers FIRST_SEED SEED_COUNT
+python -m testbed.replication.registers FIRST_SEED SEED_COUNT [SORTIE_COUNT]
 """
 
 import heapq
@@ -25,9 +25,11 @@ from tilemesh.replication.registers.writes import Registers
 from tilemesh.replication.storage.store import REGISTERS
 from tilemesh.viewer.annotation_file import Content, Settings
 from tilemesh.viewer.annotations import AnnotationStore, DeletedMarkerError
+from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 TABLET_IDS = (0, 2000)
 _STEP_S = 0.5
+_CLOSING_DELAY_S = 50
 _FAULT_WEIGHTS = {"crash": 1, "wipe": 2, "rollback": 1, "destroy": 1, "tablet": 2, "spare": 1}
 _FAULT_WEIGHTS |= {"partition": 2, "heal": 3, "move": 3, "backup": 1, "compound": 2, "swap": 1}
 
@@ -74,7 +76,7 @@ class Tablet:
 
     def __init__(self, cluster, node_id, file):
         self.node_id, self.file, generator = node_id, file, cluster.random
-        self.store = AnnotationStore(Path(), None, generator.getrandbits(32))
+        self.store = AnnotationStore(Path(), None, generator.getrandbits(32), cluster.schedule)
         self.store._file = file
         self.store._generator.seed(generator.random())
         self.client = RegisterClient(
@@ -88,13 +90,14 @@ class Tablet:
 
     def poll(self, now):
         writes, saved_ids, read_at = self.client.state
-        stored = self.store.merge_writes(writes.values(), saved_ids, is_read=read_at > -math.inf)
+        stored = self.store.merge_writes(writes.values(), saved_ids, read_at)
         self.client.merge_writes(stored)
         self.client.poll(now)
 
 
 class Cluster:
-    def __init__(self, seed, replica_count=12, loss=0.2):
+    def __init__(self, seed, replica_count=12, loss=0.2, closing_s=math.inf):
+        self.schedule = SortieSchedule(closing_s=closing_s)
         self.random, self.plan, self.now = random.Random(seed), create_plan(replica_count), 0.0
         self.loss, self.isolated_ids, self.counts = loss, set(), Counter()
         self.costs = dict.fromkeys(self.plan.replica_ids, 1.0)
@@ -103,6 +106,8 @@ class Cluster:
         """All that any tablet has known."""
         self.saved_times = {}
         """By write, when a tablet first reported it as saved."""
+        self.confirmed_sorties = {}
+        """By write, the sortie in which a tablet's file first called it saved."""
         self._messages, self._sequence, self._checked_times = [], itertools.count(), {}
         for node_id in self.plan.replica_ids:
             self.start_holder(node_id, self.create_database())
@@ -128,6 +133,16 @@ class Cluster:
             ),
         )
         self.holders[node_id], self.databases[node_id] = Holder(context, self.now), database
+
+    def start_sortie(self, closing_s, files):
+        """New holders start empty, and each tablet restarts with its item of `files`."""
+        number, earlier_numbers, _ = self.schedule
+        self.schedule = SortieSchedule(number + 1, (*earlier_numbers, number), closing_s)
+        self.saved_times, self.configurations, self.lost_disk_ids = {}, set(), set()
+        self._messages, self.isolated_ids = [], set()
+        for node_id in self.plan.replica_ids:
+            self.start_holder(node_id, self.create_database())
+        self.tablets = [Tablet(self, n, file) for n, file in zip(TABLET_IDS, files, strict=True)]
 
     def restart_tablet(self, index, file=None):
         """Without `file`, its disk is empty."""
@@ -169,6 +184,7 @@ class Cluster:
             for tablet in self.tablets:
                 tablet.poll(self.now)
                 self._check_read(tablet)
+                self._check_earlier_sorties(tablet)
             self.lost_disk_ids -= {n for n, holder in self.holders.items() if holder._is_verified}
 
     def _check_read(self, tablet):
@@ -182,6 +198,20 @@ class Cluster:
             if checked_at <= saved_at < read_at:
                 siblings = tablet.client.registers.get_siblings(write.key).values()
                 assert any(w == write or w.supersedes(write) for w in siblings), "incomplete read"
+
+    def _check_earlier_sorties(self, tablet):
+        """A tablet has every write that was confirmed in a sortie that it does not name missing."""
+        registers, settings, _ = tablet.file.content
+        for write_id in settings.saved_ids:
+            self.confirmed_sorties.setdefault(registers.writes[write_id], self.schedule.number)
+        if not self.schedule.number:
+            return
+        missing_numbers = tablet.store.read_marker_list().missing_sorties
+        self.counts["partial" if missing_numbers else "complete"] += 1
+        for write, number in self.confirmed_sorties.items():
+            if number < self.schedule.number and number not in missing_numbers:
+                siblings = registers.get_siblings(write.key).values()
+                assert any(w == write or w.supersedes(write) for w in siblings), "missed sortie"
 
     def can_fail(self, node_id, *, loses_disk, is_destroyed):
         """A majority keeps its disks. If one is destroyed, a majority must also keep running."""
@@ -242,6 +272,26 @@ class _Workload:
                     texts = {version.text for version in marker.list_versions()}
                     name = entry.key, marker.revision
                     assert self._revision_texts.setdefault(name, texts) == texts, "revision"
+
+    def run_for(self, duration_s, fault_rate=0.2):
+        for _ in range(duration_s):
+            if self.random.random() < fault_rate:
+                self.inject_fault()
+            if self.random.random() < 0.4:
+                self.write_marker()
+            self.cluster.run_for(1)
+            self.check_identities()
+
+    def start_sortie(self, closing_s):
+        """A tablet may have lost its disk since the last one, or have an old copy of it."""
+        files = [
+            self.random.choices(
+                (tablet.file, _MemoryFile(), self.random.choice(self._old_files)), (4, 1, 1)
+            )[0].create_copy()
+            for tablet in self.cluster.tablets[: len(TABLET_IDS)]
+        ]
+        self._old_databases = {}
+        self.cluster.start_sortie(closing_s, files)
 
     def inject_fault(self, kind=None):
         cluster, generator = self.cluster, self.random
@@ -305,13 +355,7 @@ def run_random_mission(seed, duration_s=240):
     """Raise `AssertionError` for a broken promise, and return how often each event occurred."""
     workload = _Workload(cluster := Cluster(seed))
     cluster.run_for(6)
-    for _ in range(duration_s):
-        if cluster.random.random() < 0.2:
-            workload.inject_fault()
-        if cluster.random.random() < 0.4:
-            workload.write_marker()
-        cluster.run_for(1)
-        workload.check_identities()
+    workload.run_for(duration_s)
     cluster.isolated_ids = set()
     cluster.run_for(90)
     workload.check_identities()
@@ -331,12 +375,29 @@ def run_random_mission(seed, duration_s=240):
     return cluster.counts
 
 
+def run_random_incident(seed, sortie_count=3):
+    """Like `run_random_mission`, over sorties whose radios stop around their closing times."""
+    workload = _Workload(cluster := Cluster(seed, closing_s=_CLOSING_DELAY_S))
+    for _ in range(sortie_count - 1):
+        duration_s = _CLOSING_DELAY_S + cluster.random.randint(-5, 30)
+        workload.run_for(duration_s, cluster.random.choice((0.01, 0.05, 0.2)))
+        workload.start_sortie(cluster.now + _CLOSING_DELAY_S)
+    workload.run_for(_CLOSING_DELAY_S, 0.05)
+    cluster.isolated_ids = set()
+    cluster.run_for(90)
+    coverages = [tablet.store.read_marker_list().missing_sorties for tablet in cluster.tablets]
+    assert all(numbers == coverages[0] for numbers in coverages), "warning was not withdrawn"
+    cluster.counts["covered"] = sortie_count - 1 - len(coverages[0])
+    return cluster.counts
+
+
 def main():
-    first_seed, seed_count = map(int, sys.argv[1:])
+    first_seed, seed_count, *sortie_count = map(int, sys.argv[1:])
+    run_seed = run_random_incident if sortie_count else run_random_mission
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
         try:
-            counts += run_random_mission(seed)
+            counts += run_seed(seed, *sortie_count)
         except AssertionError as error:
             counts["failures"] += 1
             print(f"seed {seed}: {error}")

@@ -115,7 +115,7 @@ class FaultSearch:
     def _has_lost_every_proof(self):
         """Return whether restarted replicas could have old disks, which only a destroyed one shows.
 
-        Either they are the other two members of an unsealed log, or may have decided with it.
+        Either they are all other in-sync members of an unsealed log, or may have decided with it.
         """
 
         def lacks_proof(groups):
@@ -123,8 +123,13 @@ class FaultSearch:
                 return True
             newest = max((g.log.configuration for g in groups.values()), key=lambda c: c.version)
             members = [v for v in newest.list_in_sync_voters() if v.node_id not in self.destroyed]
-            return (len(newest.in_sync), len(members), newest.sealed_end) == (3, 2, None) and all(
-                v.node_id in groups and groups[v.node_id].log.incarnation != v for v in members
+            has_lost_one = 0 < len(members) == len(newest.in_sync) - 1
+            return (
+                has_lost_one
+                and newest.sealed_end is None
+                and all(
+                    v.node_id in groups and groups[v.node_id].log.incarnation != v for v in members
+                )
             )
 
         self.cluster.run_for(20)

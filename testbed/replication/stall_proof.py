@@ -80,7 +80,10 @@ def has_complete_log(configuration, logs):
         if (log := logs.get(voter.node_id)) and log.incarnation.copy_id == voter.copy_id
     ]
     has_every_disk = all(member in logs for member in configuration.in_sync)
-    is_proven = any(are_unchanged) or (has_every_disk and len(are_unchanged) >= 2)
+    commit_index = max(log.commit_index for log in logs.values())
+    are_all_old = all(logs[n].last_index < commit_index for n in configuration.in_sync if n in logs)
+    has_current_disk = has_every_disk and len(are_unchanged) >= 2 and not are_all_old
+    is_proven = any(are_unchanged) or has_current_disk
     return not configuration.in_sync or is_proven
 
 

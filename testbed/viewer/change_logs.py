@@ -24,7 +24,7 @@ def create_log(monkeypatch, *removals):
     Each removal (t, tile, side) leaves that tile's part with a square hole of `side` cells.
     """
     monkeypatch.setattr(
-        "tilemesh.viewer.changes.SceneModel.decode_view",
+        "tilemesh.viewer.changes.SceneModel.decode_geometry",
         lambda _, cells, quality: create_view(cells),
     )
     views = []

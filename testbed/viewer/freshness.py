@@ -9,8 +9,9 @@ from tilemesh.viewer.trust import Freshness
 TRUSTED_STATES = {Freshness.RECEIVED, Freshness.UNMAPPED}
 
 
-def send_request(swarm, path):
+def send_request(swarm, path, has_ended=False):
     clock = LiveClock()
+    clock.has_ended = has_ended
     clock.set_time(swarm.now)
     return create_client(swarm.mission.get_database_path(TABLET_ID).parents[2], clock=clock).get(
         f"/api/{path}"

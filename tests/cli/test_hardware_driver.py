@@ -39,6 +39,8 @@ from tilemesh.world.world import build_world
 EXAMPLES_PATH = Path(__file__).parents[2] / "examples"
 RELEASED_DRIVER_PATH = Path(sys.modules[BenchDrone.__module__].__file__)
 CHANNELS = ["radio.shared_channel=true", "radio.channels=4"]
+START_DELAY_S = 25
+"""A process can take 15 s to start on a loaded host, and a late scout counts as restarted."""
 
 
 def plan_mission(path, source, overrides):
@@ -47,7 +49,7 @@ def plan_mission(path, source, overrides):
     warm_kernels(Mission(world, world.create_mission_plan(b""), path, DEFAULT_OPTIONS))
     (host,) = create_hosts(1)
     (path / "hosts").write_text(f"{host.address}:{host.base_port}")
-    options = "--hosts", path / "hosts", "--output", path / "plan", "--start-in", 5
+    options = "--hosts", path / "hosts", "--output", path / "plan", "--start-in", START_DELAY_S
     assert run_command("plan", source, *options, *(f"--set={item}" for item in overrides))[0] == 0
     return world
 

@@ -13,6 +13,7 @@ from typer.testing import CliRunner
 from testbed.cli.bench import Bench
 from testbed.cli.drivers import SITE
 from testbed.missions.incidents import SORTIE_OVERRIDES, load_incident, read_last_status
+from testbed.runtime.clocks import advance_system_clock
 from testbed.runtime.fakes import create_hosts, wait_until
 from testbed.viewer.clients import create_client
 from tilemesh.cli.main import app
@@ -75,15 +76,21 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     for directory, name in (bench.directory, "tablet"), (bench.other, "tablet-1"):
         path = directory.path / "launches" / f"{name}.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | {"system_boot_id": "earlier"}))
-        os.utime(path, (path.stat().st_mtime - 7200,) * 2)  # The tablets are off for two hours.
+        os.utime(path, (path.stat().st_mtime - 50_000,) * 2)  # Their system clocks are wrong.
     options = "--output", drones.path, "--drones", 6, "--start-in", 20
+    with pytest.raises(ScenarioError, match="State with --off-for"):
+        run_sortie_command(bench.directory, *options, "--number", 1)
+    off_option = "--off-for", 7200
+    options += off_option
     with pytest.raises(ScenarioError, match="state this one's --number"):
         run_sortie_command(bench.directory, *options)
     with pytest.raises(ScenarioError, match="region must be the lowest corner"):
         run_sortie_command(bench.directory, *options, "--number", 1, "--region", 4, 4, 3, 0, 0, 0)
     (tmp_path / "file").touch()
     with pytest.raises(ScenarioError, match="cannot create output directory"):
-        run_sortie_command(bench.directory, "--output", tmp_path / "file" / "drones", "--number", 1)
+        run_sortie_command(
+            bench.directory, *options, "--output", tmp_path / "file" / "drones", "--number", 1
+        )
     with pytest.raises(ScenarioError, match=r"sorties\[0\].region"):
         run_sortie_command(
             bench.directory, *options, "--number", 1, "--region", 0, 0, 0, 5, 5, "inf"
@@ -92,7 +99,9 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     assert "replica-005: UDP" in run_sortie_command(bench.directory, *options, "--number", 1)
     with pytest.raises(ScenarioError, match=r"next sortie of .* is 1"):
         run_sortie_command(bench.other, "--output", tmp_path / "unused", "--number", 2)
-    run_sortie_command(bench.other, "--from", drones.path)
+    with pytest.raises(ScenarioError, match="State with --off-for"):
+        run_sortie_command(bench.other, "--from", drones.path)
+    run_sortie_command(bench.other, "--from", drones.path, *off_option)
     plan = drones.read_current_plan()
     assert plan.sortie.start_s == pytest.approx(7200 + RADIO_TIME_S + 20, abs=15)
 
@@ -151,10 +160,12 @@ def test_hosts_fly_two_sorties_and_are_collected(tmp_path):
     hosts = [RunDirectory(shutil.copytree(tmp_path / "plan", tmp_path / n)) for n in "ab"]
     fly_sortie(RADIO_TIME_S + 15)
     drones = RunDirectory(tmp_path / "drones")
+    advance_system_clock(hosts[1].path / "configs" / "tablet.json", 200)
     options = "--drones", 8, "--replicas", 5, "--entrance", 1, "--start-in", 6, "--number", 1
     run_sortie_command(hosts[1], "--output", drones.path, *options)
     run_sortie_command(hosts[0], "--from", drones.path)
     sortie = drones.read_current_plan().sortie
+    assert sortie.start_s < 1200  # The system clock is that much mission time ahead.
     fly_sortie(sortie.start_s + RADIO_TIME_S + 15)
     record = collect_run([host.path for host in hosts], tmp_path / "run")
     audit = audit_run(tmp_path / "run")

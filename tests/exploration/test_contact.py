@@ -68,7 +68,7 @@ def is_searching(remaining_ids, *, has_majority, is_relay=True, tablet_heard_s=L
                 is_landed=True,
                 is_search_blocked=False,
                 distance_m=38,
-                heard_s=min(now, tablet_heard_s) if node_id == TABLET_ID else now,
+                received_at=min(now, tablet_heard_s) if node_id == TABLET_ID else now,
                 tablet_cost=node_id if TABLET_ID in node_ids else float("inf"),
             )
             for node_id in node_ids

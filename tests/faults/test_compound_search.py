@@ -23,7 +23,7 @@ def test_promises_and_progress_hold(seed):
 
 
 @pytest.mark.parametrize(
-    ("plant", "mix", "message"),
+    ("mutation", "mix", "message"),
     [
         (mutations.skip_scrubbing, "damaged_records", "cannot be read"),
         (mutations.truncate_at_corrupt_entry, "damaged_logs", "is on no replica"),
@@ -32,7 +32,7 @@ def test_promises_and_progress_hold(seed):
         (mutations.ignore_recovery, "lost_quorum", "progress: not drained"),
     ],
 )
-def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, message):
-    plant(monkeypatch)
+def test_search_catches_a_reverted_fix(monkeypatch, mutation, mix, message):
+    mutation(monkeypatch)
     cases = map(create_compound_case, range(COMPOUND_MIXES.index(mix), 50, len(COMPOUND_MIXES)))
     assert any(message in violation for case in cases for violation in check_case(case).violations)

@@ -15,7 +15,7 @@ def test_promises_and_progress_hold(seed):
 
 
 @pytest.mark.parametrize(
-    ("plant", "mix", "first_index", "check"),
+    ("mutation", "mix", "first_index", "check"),
     [
         (mutations.drop_slow_member, "slow_member", 9, "check_acknowledged_survives"),
         (mutations.omit_tablet_witness, "attrition", 0, "check_every_delta_resolved"),
@@ -24,9 +24,9 @@ def test_promises_and_progress_hold(seed):
         (mutations.disown_invitation, "new_member", 0, "progress: not drained"),
     ],
 )
-def test_search_catches_a_reverted_fix(monkeypatch, plant, mix, first_index, check):
+def test_search_catches_a_reverted_fix(monkeypatch, mutation, mix, first_index, check):
     """A case takes up to a minute, so the search starts at a seed that has failed `check`."""
-    plant(monkeypatch)
+    mutation(monkeypatch)
     seeds = range(FIELD_MIXES.index(mix), 90, len(FIELD_MIXES))
     cases = map(create_field_case, (*seeds[first_index:], *seeds[:first_index]))
     violations = (violation for case in cases for violation in check_case(case).violations)

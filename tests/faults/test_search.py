@@ -32,7 +32,7 @@ def test_seed_reproduces_its_run(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("plant", "mix", "promise"),
+    ("mutation", "mix", "promise"),
     [
         (mutations.skip_duplicate_check, "hot_tiles", 2),
         (mutations.check_age_before_duplicate, "hot_tiles", 2),
@@ -46,13 +46,16 @@ def test_seed_reproduces_its_run(tmp_path):
         (mutations.rebase_by_renumbering, "hot_tiles", 4),
     ],
 )
-def test_planted_bug_is_caught(monkeypatch, plant, mix, promise):
+def test_injected_bug_is_caught(monkeypatch, mutation, mix, promise):
     def iterate_violations():
-        for seed in (seed for seed in range(200) if MIXES[seed % len(MIXES)] == mix):
-            with suppress(IncompleteRunError):  # The audit refuses a disk that a plant left behind.
+        seeds = [seed for seed in range(200) if MIXES[seed % len(MIXES)] == mix]
+        # Only the highest seeds reach this mutation.
+        for seed in reversed(seeds) if mutation is mutations.accept_earlier_nonce else seeds:
+            # The audit refuses a disk that a mutation left behind.
+            with suppress(IncompleteRunError):
                 yield from check_case(create_case(seed)).violations
 
-    plant(monkeypatch)
+    mutation(monkeypatch)
     assert any(violation.startswith(f"promise {promise}:") for violation in iterate_violations())
 
 
@@ -85,7 +88,7 @@ def test_leader_with_an_old_disk_loses_no_delta(monkeypatch):
     assert check_rollback_of_a_leader(monkeypatch).violations == []
 
 
-def test_planted_vote_while_recovering_is_caught(monkeypatch):
+def test_injected_vote_while_recovering_is_caught(monkeypatch):
     mutations.vote_while_recovering(monkeypatch)
     violations = check_rollback_of_a_leader(monkeypatch).violations
     assert any(violation.startswith("promise 2:") for violation in violations)

@@ -98,19 +98,19 @@ def test_correct_run_passes():
     assert Example().find_violations() == {}
 
 
-@pytest.mark.parametrize(("name", "plant_defect"), DEFECTS, ids=[name for name, _ in DEFECTS])
-def test_check_detects_defect(name, plant_defect):
+@pytest.mark.parametrize(("name", "inject_defect"), DEFECTS, ids=[name for name, _ in DEFECTS])
+def test_check_detects_defect(name, inject_defect):
     run = Example()
-    plant_defect(run)
+    inject_defect(run)
     assert f"check_{name}" in run.find_violations()
 
 
-@pytest.mark.parametrize(("name", "plant_stall"), STALLS, ids=[name for name, _ in STALLS])
-def test_stall_shows_in_a_run_that_never_drains_unless_faults_never_pause(name, plant_stall):
+@pytest.mark.parametrize(("name", "inject_stall"), STALLS, ids=[name for name, _ in STALLS])
+def test_stall_shows_in_a_run_that_never_drains_unless_faults_never_pause(name, inject_stall):
     run = Example()
     run.time_out()
     assert run.find_violations() == {}
-    plant_stall(run)
+    inject_stall(run)
     assert set(run.find_violations()) == {f"check_{name}"}
     run.add_fault("pause", REPLICAS[:1], 280, 290)
     assert set(run.find_violations()) == {f"check_{name}"}
@@ -118,12 +118,12 @@ def test_stall_shows_in_a_run_that_never_drains_unless_faults_never_pause(name, 
     assert run.find_violations() == {}
 
 
-@pytest.mark.parametrize(("name", "plant_stall"), STALLS, ids=[name for name, _ in STALLS])
+@pytest.mark.parametrize(("name", "inject_stall"), STALLS, ids=[name for name, _ in STALLS])
 @pytest.mark.parametrize("stalled_tile", [TILE, TILE + 1])
-def test_a_shard_without_a_quorum_excuses_only_its_own_tiles(name, plant_stall, stalled_tile):
+def test_a_shard_without_a_quorum_excuses_only_its_own_tiles(name, inject_stall, stalled_tile):
     run = Example()
     run.time_out()
-    plant_stall(run)
+    inject_stall(run)
     observations = run.create_observations()
     observations.stalled_tiles = frozenset([stalled_tile])
     assert (f"check_{name}" in find_violations(observations)) == (stalled_tile != TILE)
@@ -159,8 +159,9 @@ def test_delta_id_is_encoded_as_messagepack(value):
 @pytest.mark.parametrize("defect", [None, "other_index", "other_record", "paused"])
 def test_unapplied_copy_counts_only_if_identical_and_live(tmp_path, defect):
     delta = "4-0000abcd-1"
-    rows = [(0, 5, encode_delta_id(delta))]
-    rows.append((0, 5 + (defect == "other_index"), rows[0][2] + b"x" * (defect == "other_record")))
+    other_value = (value := encode_delta_id(delta)) + b"x" * (defect == "other_record")
+    rows = [(0, 5, b"crc0" + value + b"\xc1tagown0")]
+    rows.append((0, 5 + (defect == "other_index"), b"crc1" + other_value + b"\xc1tagown1"))
     paths = {replica: tmp_path / replica for replica in REPLICAS[:2]}
     for path, row in zip(paths.values(), rows, strict=True):
         with closing(sqlite3.connect(path)) as database, database:
@@ -263,4 +264,4 @@ def test_checker_imports_only_the_standard_library():
                 modules.add(node.module)
     external = {module for module in modules if not module.startswith("testbed.independent")}
     assert external
-    assert external <= sys.stdlib_module_names
+    assert {module.partition(".")[0] for module in external} <= sys.stdlib_module_names

@@ -89,10 +89,10 @@ def test_correct_incident_passes():
     assert find_violations(run.create_observations()) == {}
 
 
-@pytest.mark.parametrize(("name", "plant_defect"), DEFECTS, ids=[name for name, _ in DEFECTS])
-def test_check_detects_defect(name, plant_defect):
+@pytest.mark.parametrize(("name", "inject_defect"), DEFECTS, ids=[name for name, _ in DEFECTS])
+def test_check_detects_defect(name, inject_defect):
     run = Incident()
-    plant_defect(run)
+    inject_defect(run)
     assert f"check_{name}" in run.find_violations()
 
 

@@ -151,7 +151,7 @@ def test_recovered_run_passes():
 
 
 @pytest.mark.parametrize(
-    ("name", "plant_defect"),
+    ("name", "inject_defect"),
     [
         ("reads_match_log", lambda run: run.change("epoch_read", digest="state2")),
         ("reads_match_log", lambda run: run.change("epoch_read", version=2_000_001)),
@@ -167,9 +167,9 @@ def test_recovered_run_passes():
         ("applied_was_submitted", lambda run: run.history.pop("tablet_last")),
     ],
 )
-def test_check_detects_defect_after_a_recovery(name, plant_defect):
+def test_check_detects_defect_after_a_recovery(name, inject_defect):
     run = RecoveredExample()
-    plant_defect(run)
+    inject_defect(run)
     assert f"check_{name}" in run.find_violations()
 
 

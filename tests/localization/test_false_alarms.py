@@ -25,11 +25,6 @@ SPARSE_RAYS = pytest.mark.xfail(
 MOVING_OBJECT = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a moving object can fit a turn of the camera"
 )
-STAIRS_AFTER_A_REVERSAL = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a reversal of the flight may hide a jump, and rays of 16 x 12 pixels miss the stairs",
-)
 OVERRIDES = "swarm.hotspot_drones=0", "faults=[]"
 
 
@@ -45,7 +40,7 @@ def test_wall_that_is_seen_from_behind_is_no_turn():
     assert list_lost_planned_scouts({"kind": "mesh", "path": str(path)}, 1) == []
 
 
-@pytest.mark.parametrize("seed", [1, 2, pytest.param(3, marks=STAIRS_AFTER_A_REVERSAL), 4])
+@pytest.mark.parametrize("seed", [1, 2, 3, 4])
 def test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion(seed):
     building = "building.floors=10", "building.width_m=16", "building.depth_m=16"
     overrides = *building, "building.stairwells=1", "swarm.drones=9", "swarm.replicas=3"

@@ -5,9 +5,10 @@ import math
 import pytest
 
 from testbed.localization.flights import DRIFT, build_flight_world
-from testbed.localization.map_matches import MappedWorld
+from testbed.localization.map_matches import MappedWorld, displace_frame
 from testbed.localization.planned_flights import create_world
 from testbed.nodes.swarm import build_small_world
+from tilemesh.localization.localizer import Localizer
 
 NOISE = "sensor.attitude_noise_deg=0.5", "sensor.outliers=0.005"
 
@@ -41,6 +42,33 @@ def test_placement_error_is_corrected_before_the_pose_is_verified(mapped, offset
     outcomes = list_outcomes(mapped, "unsurveyed", offset_m, yaw_deg)
     assert count_verified(outcomes) >= 3
     assert all(outcome.is_shifted for outcome in outcomes if outcome.delay_s < math.inf)
+
+
+def test_placed_pose_that_fits_the_map_needs_later_frames_too(mapped, monkeypatch):
+    """A few frames can fit a placement that is off by 5 degrees, and a later sortie expects one."""
+    outcomes = list_outcomes(mapped, "placed")
+    assert count_verified(outcomes) >= 3
+    assert not any(outcome.is_shifted for outcome in outcomes)
+    monkeypatch.setattr("tilemesh.localization.relocalization.confirm_pose", lambda *_: False)
+    assert count_verified(list_outcomes(mapped, "placed", timeout_s=10)) == 0
+
+
+def test_error_that_only_the_map_shows_counts_for_all_earlier_writes(mapped):
+    """The odometry is off from the first frame on, and the scout reads no view for 20 s."""
+    world, displacements = mapped.world, []
+    for node_id in mapped.scout_ids:
+        localizer = Localizer(world.grid, world.building.floor_levels_m, 1, odometry="exact")
+        for index, t in enumerate(world.get_frame_times(node_id, 70)):
+            frame = displace_frame(mapped.render_frame(node_id, index), 0, (0.8, 0.8, 0), 0)
+            localizer.correct_frame(t, frame)
+            tiles = localizer.list_match_tiles(t) or [world.grid.find_nearest_tile(frame.position)]
+            for tile in tiles if t > 20 else ():
+                localizer.record_view(t, tile, mapped.get_view(tile))
+            if localizer.displacement:
+                displacements.append(localizer.displacement)
+                break
+    assert displacements
+    assert all(displacement.start_s <= 0 for displacement in displacements)
 
 
 @pytest.mark.parametrize("start", ["restart", "surveyed"])

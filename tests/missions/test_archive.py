@@ -7,6 +7,7 @@ import pytest
 
 from testbed.missions.incidents import (
     create_recovering_options,
+    keep_destroyed_logs,
     list_acknowledgement_times,
     patch_landings,
     read_last_status,
@@ -143,9 +144,10 @@ def test_a_recovery_from_a_short_log_restores_the_archived_deltas(tmp_path):
     ]
     overrides = "swarm.radio_time_s=210", "duration_s=215"
     options = create_recovering_options(tmp_path)
-    directory = simulate_incident(
-        tmp_path, *overrides, "merge.send_redundant=false", options=options, faults=faults
-    )
+    with keep_destroyed_logs():
+        directory = simulate_incident(
+            tmp_path, *overrides, "merge.send_redundant=false", options=options, faults=faults
+        )
     check_nothing_is_lost(directory, min_acknowledged_count=50)
     rows = replay_run(tmp_path).applied
     assert sum(get_epoch(row.base_version) < get_epoch(row.version) for row in rows) > 40

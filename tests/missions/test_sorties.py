@@ -246,7 +246,8 @@ def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
     assert (report.violations, report.acknowledged_lost, report.shutdown_count) == ((), 0, 15)
     assert (report.process_count, report.tablets[0].final_recall) == (10, 0)
     assert report.deltas.acknowledged > 100
-    assert report.final_recall == report.tablets[1].final_recall > 0
+    # The recall also counts what the scouts see after the closing time, which is never saved.
+    assert report.final_recall == report.tablets[1].final_recall > 0.8
     directory = RunDirectory(tmp_path)
     rows = sorted(replay_run(tmp_path).applied, key=attrgetter("version"))
     views = read_tablet_views(directory, name="tablet-1").views

@@ -104,6 +104,15 @@ def test_wide_object_has_no_thin_cells(sensor):
     assert state.thin_cells == 0
 
 
+def test_outliers_over_an_empty_floor_make_no_thin_cells():
+    """Their patches would never be retracted, and so would accumulate over an incident."""
+    store = SampleStore(GRID)
+    for frame in render_frames(HALL, [(-1, 2, 1.4), (5, 2, 1.4)], size=(32, 24), pitches=(0,)):
+        frame.depth[17, ::4] = frame.depth[19, ::4]  # As deep as the floor two rows nearer.
+        store.add_frame(frame, time_s=10)
+    assert write_store(store, BLANK).thin_cells == 0
+
+
 @each_barrier
 def test_thin_cells_are_stored_and_coded(create_barrier):
     older_state = write_store(observe_hall(create_rail(1.4), 5), BLANK)

@@ -76,6 +76,19 @@ def test_messages_find_distant_stations_at_the_first_attempt():
     assert testbed.sum_counter("route_requests") == 0
 
 
+def test_messages_leave_a_short_dead_end_at_the_first_attempt():
+    testbed = create_tower()
+    upper_left = list_relays(testbed, lambda x, floor: x < 32 and floor >= 8)
+    testbed.cut_between(upper_left, list_relays(testbed, lambda x, floor: floor < 8))
+    testbed.run_for(30)
+    destinations = list_relays(testbed, lambda x, floor: x < 32 and floor < 2)
+    for destination in destinations:
+        assert testbed.send(upper_left[0], destination, b"message", TrafficClass.CONTROL)
+    testbed.run_for(5)
+    assert all(testbed.deliveries[destination] for destination in destinations)
+    assert testbed.sum_counter("route_requests") == 0
+
+
 @pytest.mark.parametrize("has_tablet", [True, False])
 def test_a_dead_end_is_bypassed_also_without_a_tablet(has_tablet):
     testbed = create_tower()

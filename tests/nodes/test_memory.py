@@ -30,9 +30,6 @@ from tilemesh.runtime.node_platform import NodePlatform
 BACKLOG_BYTES = 1_500_000
 UNACCOUNTED_BYTES = 30_000
 """Fixed objects and the libraries' free lists, which the working memory's slack covers."""
-COPIES_VOXELS = pytest.mark.xfail(
-    raises=AssertionError, reason="merging a full tile's voxels peaks 30 kB above the accounting"
-)
 LARGE_FLOORS = ("building.width_m=64", "building.depth_m=64", "swarm.speed_m_s=4")
 
 
@@ -135,7 +132,7 @@ def test_scout_accounts_for_its_texels_and_their_training():
     assert len(scout.node._appearance.store.trained_tiles) > 10
 
 
-@pytest.mark.parametrize("is_small", [False, pytest.param(True, marks=COPIES_VOXELS)])
+@pytest.mark.parametrize("is_small", [False, True])
 def test_verified_scout_accounts_for_its_floor_evidence(world, monkeypatch, is_small):
     """A large site's floor is verified only on request, or once its map has stopped growing."""
     monkeypatch.setattr(CorrectedPlatform, "pose_state", PoseState.VERIFIED)

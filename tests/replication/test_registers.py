@@ -5,7 +5,12 @@ from collections import Counter
 
 import pytest
 
-from testbed.replication.registers import Cluster, create_plan, run_random_mission
+from testbed.replication.registers import (
+    Cluster,
+    create_plan,
+    run_random_incident,
+    run_random_mission,
+)
 from tilemesh.replication.registers import client
 from tilemesh.replication.registers.membership import (
     HOLDER_COUNT,
@@ -15,8 +20,10 @@ from tilemesh.replication.registers.membership import (
 )
 from tilemesh.replication.registers.messages import Configuration, HolderAnnouncement
 from tilemesh.replication.registers.session import Session
-from tilemesh.replication.registers.writes import Write
+from tilemesh.replication.registers.writes import Namespace, Registers, Write
+from tilemesh.viewer import annotations
 from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.sortie_coverage import SortieCoverage, SortieSchedule
 
 
 def add_marker(cluster, text, index=0):
@@ -64,6 +71,33 @@ def test_search_finds_a_mutation(name, monkeypatch):
     monkeypatch.setattr(*MUTATIONS[name])
     with pytest.raises(AssertionError, match=r"incomplete read|is lost|number|revision"):
         list(map(run_random_mission, range(20)))
+
+
+def test_tablet_names_each_earlier_sortie_whose_saved_writes_it_lacks():
+    counts = sum(map(run_random_incident, range(10)), Counter())
+    assert all(counts[event] for event in ("partial", "complete", "covered"))
+
+
+def test_certificate_of_an_earlier_sortie_waits_for_the_writes_that_it_covers():
+    coverage, schedule = SortieCoverage(covered_numbers=frozenset({0})), SortieSchedule(1, (0,))
+    registers = Registers([write := Write(Namespace.FINDING_STATE.create_key(b"1"), (), b"")])
+    coverage.exchange_certificates(schedule, registers, set(), 10.0)
+    assert not registers.list_keys(Namespace.SORTIE_CERTIFICATE)
+    coverage.exchange_certificates(schedule, registers, {write.compute_id()}, 11.0)
+    assert registers.list_keys(Namespace.SORTIE_CERTIFICATE)
+
+
+SORTIE_MUTATIONS = {
+    "no sortie is missing": (AnnotationStore, "_list_missing_sorties", lambda *_: []),
+    "a closed sortie confirms": (annotations, "select_confirmable_ids", lambda _, __, ids: ids),
+}
+
+
+@pytest.mark.parametrize("name", SORTIE_MUTATIONS)
+def test_search_over_sorties_finds_a_mutation(name, monkeypatch):
+    monkeypatch.setattr(*SORTIE_MUTATIONS[name])
+    with pytest.raises(AssertionError, match="missed sortie"):
+        list(map(run_random_incident, range(40)))
 
 
 def test_wiped_holders_do_not_complete_a_read():

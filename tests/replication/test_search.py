@@ -3,22 +3,24 @@ import re
 import pytest
 
 from testbed.replication.mutations import (
-    HEALING_PLANTS,
-    NO_SPREAD_PLANT,
-    OLD_DISKS_PLANT,
-    ONE_OLD_DISK_PLANT,
-    PLANTS,
-    SEAL_PLANTS,
-    SLOW_APPLY_PLANTS,
+    HEALING_MUTATIONS,
+    MUTATIONS,
+    NO_SPREAD_MUTATION,
+    OLD_DISKS_MUTATION,
+    ONE_OLD_DISK_MUTATION,
+    SEAL_MUTATIONS,
+    SLOW_APPLY_MUTATIONS,
 )
 from testbed.replication.search import (
     FaultSearch,
     ForkSearch,
     HealingSearch,
+    LaunchSearch,
     OldDiskSearch,
     RevivalSearch,
     SealSearch,
     SlowApplySearch,
+    TwoCopySearch,
     run_seeds,
 )
 from tilemesh.replication.raft import log
@@ -27,7 +29,7 @@ from tilemesh.replication.sharding.shard import Shard
 
 
 def iterate_failures(search_type, seed_count):
-    """A planted bug may stall a shard in one seed before it breaks a promise in another."""
+    """An injected bug may stall a shard in one seed before it breaks a promise in another."""
     for seed in range(seed_count):
         try:
             search_type(seed).run()
@@ -65,9 +67,9 @@ def test_random_faults_during_repairs_break_no_promise(monkeypatch):
     assert run_seeds(100, 40)["transfers"] > 0
 
 
-@pytest.mark.parametrize("name", PLANTS)
-def test_search_catches_a_planted_bug(name, monkeypatch):
-    monkeypatch.setattr(*PLANTS[name])
+@pytest.mark.parametrize("name", MUTATIONS)
+def test_search_catches_an_injected_bug(name, monkeypatch):
+    monkeypatch.setattr(*MUTATIONS[name])
     with pytest.raises(AssertionError):
         run_seeds(0, 60)
 
@@ -76,9 +78,9 @@ def test_disk_losses_before_the_apply_break_no_promise():
     assert run_seeds(0, 20, SlowApplySearch)["lose_disk_before_apply"] > 20
 
 
-@pytest.mark.parametrize("name", SLOW_APPLY_PLANTS)
-def test_search_catches_a_planted_acknowledgement_of_one_copy(name, monkeypatch):
-    monkeypatch.setattr(*SLOW_APPLY_PLANTS[name])
+@pytest.mark.parametrize("name", SLOW_APPLY_MUTATIONS)
+def test_search_catches_an_injected_acknowledgement_of_one_copy(name, monkeypatch):
+    monkeypatch.setattr(*SLOW_APPLY_MUTATIONS[name])
     with pytest.raises(AssertionError, match="fewer than two copies"):
         run_seeds(0, 20, SlowApplySearch)
 
@@ -89,7 +91,7 @@ def test_moves_and_double_losses_break_no_promise_and_heal():
 
 
 def test_search_catches_an_acknowledgement_within_one_collapse(monkeypatch):
-    monkeypatch.setattr(*NO_SPREAD_PLANT)
+    monkeypatch.setattr(*NO_SPREAD_MUTATION)
     with pytest.raises(AssertionError, match="within one collapse"):
         run_seeds(0, 4, HealingSearch)
 
@@ -99,8 +101,10 @@ def test_two_old_disks_break_no_promise():
 
 
 def test_search_catches_an_election_without_the_third_member(monkeypatch):
-    monkeypatch.setattr(*OLD_DISKS_PLANT)
-    monkeypatch.setattr(*ONE_OLD_DISK_PLANT)  # That rule would hide the plant in small swarms.
+    monkeypatch.setattr(*OLD_DISKS_MUTATION)
+    monkeypatch.setattr(
+        *ONE_OLD_DISK_MUTATION
+    )  # That rule would hide the mutation in small swarms.
     with pytest.raises(AssertionError, match=r"lacks a committed entry|diverged|backward"):
         run_seeds(0, 12, OldDiskSearch)
 
@@ -113,13 +117,25 @@ def test_only_current_member_is_elected_although_it_grants_the_pre_votes_of_two_
     assert run_seeds(7750019, 1, RevivalSearch)["revive_configuration"] > 0
 
 
+def test_writer_finds_a_shard_although_a_replica_names_only_its_dead_first_members():
+    assert run_seeds(7740055, 1, LaunchSearch)["applied"] > 0
+
+
+def test_last_of_two_in_sync_members_that_restarts_is_recovered_by_the_operator():
+    assert run_seeds(8300195, 1, TwoCopySearch)["operator_recoveries"] > 0
+
+
+def test_in_sync_members_that_all_lack_a_known_commit_wait_for_the_operator():
+    assert run_seeds(8700252, 1, RevivalSearch)["operator_recoveries"] > 0
+
+
 def test_two_old_disks_revive_no_earlier_configuration():
     assert run_seeds(0, 12, RevivalSearch)["revive_configuration"] > 8
 
 
 @pytest.mark.parametrize("replica_count", [3, 5, 9])
 def test_search_catches_a_quorum_that_allows_for_one_old_disk(replica_count, monkeypatch):
-    monkeypatch.setattr(*ONE_OLD_DISK_PLANT)
+    monkeypatch.setattr(*ONE_OLD_DISK_MUTATION)
     monkeypatch.setattr(RevivalSearch, "replica_counts", (replica_count,))
     with pytest.raises(AssertionError, match="lacks a committed entry"):
         run_seeds(0, 12, RevivalSearch)
@@ -134,18 +150,21 @@ def test_interrupted_repairs_break_no_promise_and_heal():
     assert run_seeds(0, 12, SealSearch)["interrupt_repair"] > 12
 
 
-@pytest.mark.parametrize("name", SEAL_PLANTS)
-def test_search_catches_a_planted_bug_in_the_seal(name, monkeypatch):
-    monkeypatch.setattr(*SEAL_PLANTS[name])
+@pytest.mark.parametrize("name", SEAL_MUTATIONS)
+def test_search_catches_an_injected_bug_in_the_seal(name, monkeypatch):
+    monkeypatch.setattr(*SEAL_MUTATIONS[name])
     with pytest.raises(AssertionError, match="lacks a committed entry"):
         run_seeds(0, 200, SealSearch)
 
 
-@pytest.mark.parametrize("name", HEALING_PLANTS)
-def test_search_catches_a_planted_bug_in_a_change_of_voters(name, monkeypatch):
-    monkeypatch.setattr(*HEALING_PLANTS[name])
-    if HEALING_PLANTS[name][1] in ("is_quorum_of", "is_intact"):  # The second rule would hide them.
-        monkeypatch.setattr(*ONE_OLD_DISK_PLANT)
+@pytest.mark.parametrize("name", HEALING_MUTATIONS)
+def test_search_catches_an_injected_bug_in_a_change_of_voters(name, monkeypatch):
+    monkeypatch.setattr(*HEALING_MUTATIONS[name])
+    if HEALING_MUTATIONS[name][1] in (
+        "is_quorum_of",
+        "is_intact",
+    ):  # The second rule would hide them.
+        monkeypatch.setattr(*ONE_OLD_DISK_MUTATION)
     search_types = {
         "in_sync_before_catching_up": HealingSearch,
         "restarted_candidate_unchecked": HealingSearch,

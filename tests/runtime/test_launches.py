@@ -1,5 +1,7 @@
 """Which launch a node on the hardware API is in, and which time it keeps, whatever its clock."""
 
+import dataclasses
+import json
 import math
 import os
 import shutil
@@ -12,7 +14,8 @@ from testbed.cli.bench import Bench
 from testbed.cli.commands import run_command
 from testbed.cli.drivers import SITE
 from testbed.runtime.fakes import create_hosts
-from tilemesh.hardware import FlightPhase, LaunchError
+from testbed.viewer.clients import create_client
+from tilemesh.hardware import Detection, FlightPhase, LaunchError
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.runtime.deployment.deployment import plan_deployment
@@ -174,6 +177,20 @@ def test_flight_continues_after_a_restart_of_every_node(flying_bench, has_clock)
         assert not TabletStore(database).read_status().unverified_tiles
 
 
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_tablet_says_when_no_clock_has_measured_its_outage(flying_bench, has_rebooted):
+    bench, path = flying_bench, flying_bench.directory.path / "launches" / "tablet.json"
+    bench.stop_nodes()
+    if has_rebooted:
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"system_boot_id": "earlier"}))
+    for _ in range(2):  # A later restart does not measure it either.
+        bench.start_node("tablet", 0, launch="resume")
+        bench.run_for(4)
+        bench.stop_nodes()
+        status = create_client(bench.directory.path).get("/api/status").json()
+        assert status["unknown_age_floors"] == [0] * has_rebooted
+
+
 def test_replaced_tablet_that_starts_out_of_range_joins_its_swarm(flying_bench):
     bench, launch_ids = flying_bench, read_launch_ids(flying_bench)
     versions = read_versions(bench.directory)
@@ -235,6 +252,25 @@ def test_plan_is_read_while_another_node_sets_its_directory_aside(bench, monkeyp
     monkeypatch.setattr(os, "scandir", move_then_scan)
     assert bench.directory.read_plan() == bench.plan
     assert bench.directory.path.with_name("moved").exists()
+
+
+def test_detections_of_a_driver_are_one_person_that_outlasts_the_tablet(flying_bench):
+    def list_people():
+        return create_client(bench.directory.path).get("/api/findings?kind=person").json()
+
+    bench, scout = flying_bench, flying_bench.drivers[SCOUT]
+    frame = scout.frame
+    scout.frame = dataclasses.replace(frame, detections=(Detection((0.4, 0.4, 0.6, 0.6), 0.9),))
+    bench.run_for(FLIGHT_S)
+    scout.frame = frame
+    (person,) = list_people()
+    assert person["position"] == pytest.approx([1 + frame.depth.mean(), 1, 1], abs=0.3)
+    bench.run_for(FLIGHT_S)
+    bench.stop_nodes("tablet", SCOUT)
+    replace_tablet(bench)
+    bench.start_node("tablet", 0)
+    bench.run_for(3 * FLIGHT_S)
+    assert [(item["id"], item["label"]) for item in list_people()] == [(person["id"], "P1")]
 
 
 def test_landed_drone_awaits_the_launch(flying_bench):

@@ -17,7 +17,7 @@ class LeakingNode(IdleNode):
 
 class RaisingNode(IdleNode):
     def poll(self, now):
-        raise KeyError("planted")
+        raise KeyError("injected")
 
 
 class SlowNode(IdleNode):
@@ -39,7 +39,7 @@ def test_node_that_exceeds_a_limit_or_raises_is_stopped(tmp_path, mode):
     memory, frame, exception = sorted(run.read_run().violations)
     assert "swarm.memory_bytes is 2097152" in memory
     assert "frame of 251 bytes" in frame
-    assert "KeyError('planted')" in exception
+    assert "KeyError('injected')" in exception
     assert len(run.list_times(4, "sensor")) == 2
     assert run.get_counters(4).peak_memory_bytes == 3_001_000 + 8 * 6 * 7
     assert len(run.list_times(0, "frame")) == 0

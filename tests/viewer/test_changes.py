@@ -1,12 +1,14 @@
 import random
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from testbed.viewer.change_logs import LAYOUT, create_log, create_view
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
 from tilemesh.nodes.tablet.store import SwarmStatus
-from tilemesh.protocol.geometry import CELL_OCCUPIED, CELL_UNKNOWN
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
 from tilemesh.replication.registers.writes import Registers, Writer
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change, ChangeLog
@@ -171,6 +173,20 @@ def test_records_restore_the_changes_that_still_hold(monkeypatch, is_repaired):
     assert wiped_log.list_changes(Snapshot(60, {}, status)) == ([] if is_repaired else expected)
 
 
+def test_backup_takes_no_face_at_the_border_of_its_search_for_a_hole():
+    """The search around tile 0 has the slab's lower face in tile 1, and not its upper one."""
+    backup = ChangeBackup(replace(LAYOUT, grid=TileGrid((0, 0, 0), (1, 1, 3))))
+    cells = np.full((3, *TILE_CELLS), CELL_FREE, np.uint8)
+    cells[0, 0, 0, 0] = cells[1, ..., -1] = cells[2, ..., 0] = CELL_OCCUPIED
+    for t in (1, 30):
+        for tile, tile_cells in enumerate(cells):
+            backup.record_view(t, tile, create_view(tile_cells))
+        cells[0, 0, 0, 0] = cells[1, 3, 3, -1] = CELL_FREE
+    for _ in cells:
+        backup.poll(b"")
+    assert backup.changed_cells == {}
+
+
 @pytest.mark.parametrize("hidden_layer", [(0, -2), (1, 1)], ids=["below", "above"])
 def test_single_cell_that_does_not_open_the_slab_is_no_change(monkeypatch, hidden_layer):
     """As at the top of a car, or under a roof, where noise frees a cell beside unknown space."""
@@ -179,6 +195,15 @@ def test_single_cell_that_does_not_open_the_slab_is_no_change(monkeypatch, hidde
         if view.tile == tile:
             view.data[..., layer] = CELL_UNKNOWN
             view.data[..., 0 if tile else -1] = CELL_OCCUPIED if view.t else view.data[0, 0, 0]
+    assert log.list_changes(Snapshot(30, {}, None)) == []
+
+
+def test_single_cell_in_the_lowest_layer_is_no_change(monkeypatch):
+    """Nothing is known below the grid."""
+    log = create_log(monkeypatch, (30, 0, 0))
+    first, second = (view.data for view in log._archive.list_views(0) if view.tile == 0)
+    first[..., 0] = second[..., 0] = CELL_OCCUPIED
+    second[3, 3, 0] = CELL_FREE
     assert log.list_changes(Snapshot(30, {}, None)) == []
 
 

@@ -5,6 +5,7 @@ import math
 import re
 import shutil
 import subprocess
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
@@ -25,6 +26,7 @@ from testbed.nodes.swarm import build_small_world
 from testbed.viewer.box_maps import PERSON, BoxMap
 from testbed.viewer.clients import create_client
 from testbed.viewer.swarm import SteppedSwarm, advance_mission
+from testbed.viewer.tak import Subscriber, find_free_port, serve_tak
 from tilemesh.evaluation.run_evaluation import evaluate_run
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.viewer.annotations import AnnotationStore
@@ -33,7 +35,7 @@ from tilemesh.viewer.exports import export_map
 from tilemesh.viewer.findings.voids import find_low_spaces, find_unseen_spaces
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.tablet_map import TabletMap
-from tilemesh.viewer.tak.bridge import TabletReader
+from tilemesh.viewer.tak.bridge import TabletReader, TakConnection, forward_items
 
 SITE = Georeference(-43.53209, 172.63622, 17.5, 117.0)
 AUTHOR = "<b>Двое</b> & ]]>"
@@ -232,6 +234,24 @@ def test_tak_gets_people_and_confirmed_voids(run_directory):
     assert first["summary"] in items[labels[0]].remarks
 
 
+def test_tak_server_follows_the_decisions_on_a_person(run_directory, tmp_path):
+    AnnotationStore(find_tablet_directory(run_directory)).write_georeference(1, SITE)
+    client, port = create_client(run_directory), find_free_port()
+    person = client.get("/api/findings").json()[0]
+    connection = TakConnection(f"tcp://127.0.0.1:{port}", None, None)
+    contact = f"detail/contact[@callsign='{person['label']}{{}}, floor {person['floor']}']"
+    paths = contact.format("?"), contact.format(""), "detail/__forcedelete"
+    with serve_finished_run(run_directory) as url, serve_tak(tmp_path, port), closing(connection):
+        subscriber, events = Subscriber(port), []
+        with closing(subscriber.socket):
+            for state, path in zip(("open", "confirmed", "rejected"), paths, strict=True):
+                decide(client, person, state)
+                assert forward_items(TabletReader(url), connection).startswith("Sending")
+                events.append(subscriber.wait_for_event(path))
+    assert [event.get("type") for event in events] == ["a-p-G", "a-n-G", "t-x-d-d"]
+    assert events[0].get("uid") == events[1].get("uid") == events[2].find("detail/link").get("uid")
+
+
 @pytest.fixture(scope="module")
 def swarm(browser, tmp_path_factory):
     world = build_small_world(*OVERRIDES, "swarm.navigation=explore", "duration_s=200")
@@ -280,3 +300,14 @@ def test_finding_has_a_picture_and_a_route_and_scouts_look_again(swarm, tablet):
     row.get_by_role("button", name="Route", exact=True).tap()
     tablet.wait_for_state("state.route?.points?.length")
     assert math.dist(tablet.read_state("state.route.points.at(-1)"), person["position"]) < 1
+
+
+def test_route_of_a_finding_opens_at_its_result_on_a_phone(swarm, open_page):
+    tablet = open_page(swarm.endpoint.url, PHONE_PORTRAIT)
+    advance_mission(swarm, tablet, max(swarm.t, 50))
+    tablet.page.tap("#findings-summary")
+    row = tablet.page.locator("#findings li").nth(2)
+    row.locator(".row").tap()
+    row.get_by_role("button", name="Route", exact=True).press("Enter")
+    tablet.wait_for_state("state.route")
+    assert tablet.page.locator("#tool-panel").evaluate("panel => panel.scrollTop") == 0

@@ -16,4 +16,4 @@ parameter bytes. A priority task can take longer; that was not measured.
 
 **Still open.** A wing whose opening has no free cell is neither requested nor counted, so its floor can be Complete.
 
-**Tests:** `tests/exploration/test_assigned_goals.py`, and the bay in `tests/nodes/test_map_gaps.py`.
+**Tests:** `tests/exploration/test_assigned_goals.py`, and the bay in `tests/nodes/tablet/test_map_gaps.py`.

@@ -22,4 +22,4 @@ The cost is that such an idle scout delivers its samples, or helps to close a ga
 whether or not the radio has healed, so no rule can clear the warning before a drone is there.
 
 **Tests.** `test_idle_scout_stays_on_a_cut_off_floor_after_its_relay_has_left` in `tests/exploration/test_contact.py`, and
-`test_scout_without_a_relay_on_its_floor_proves_contact_right_after_a_partition` in `tests/nodes/test_position_reports.py`.
+`test_scout_without_a_relay_on_its_floor_proves_contact_right_after_a_partition` in `tests/nodes/tablet/test_position_reports.py`.

@@ -25,7 +25,7 @@ while merely the tablet is off: a timeout, and a flag for every empty battery.
 
 ## Tests and cost
 
-`tests/exploration/test_outages.py` and `tests/nodes/test_large_gaps.py` have a test for each case, which failed before. The three
+`tests/exploration/test_outages.py` and `tests/nodes/tablet/test_gap_requests.py` have a test for each case, which failed before. The three
 first cases pass on real processes, in one run each. On seeds 8101 to 8103, `field-demo` has the same times, deltas and megabytes
 as before.
 

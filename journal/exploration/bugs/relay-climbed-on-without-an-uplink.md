@@ -6,7 +6,7 @@
 
 **Partial fix.** Once the remaining flight time only just covers the way to where it last had an uplink, a flying relay counts only landed neighbours.
 
-**Still open: that seed fails.** A cut-off pack turns back one relay at a time, 25 to 35 s apart. Its first relay lost the uplink at 72 s, landed at 102 s before the new rule's delay had passed, and searched from 142 s.
+**Still open,** although that seed has passed since other changes altered its flights. A cut-off pack turns back one relay at a time, 25 to 35 s apart. Its first relay lost the uplink at 72 s, landed at 102 s before the new rule's delay had passed, and searched from 142 s.
 It descends stairs at 0.15 m/s, and its sensor stops at 170 s. Untried: applying the rule to landed relays too, and adding a link's length to the reserve, since the gap lies behind the last uplink. A pack that always
 turned back together would risk the climb of `field` at each lapse of its routes.
 

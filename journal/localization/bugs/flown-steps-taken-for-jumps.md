@@ -38,4 +38,22 @@ The counts are right / lost / over 0.4 m off and not lost.
 **Cost.** An undecided step loses one frame, and a true jump is then undone one frame later. By design, a single fast step that
 the depths cannot decide is still taken for a jump.
 
-**Test.** `tests/localization/test_frame_timing.py`; all ten cases fail at 9700f3f.
+**Test.** `tests/localization/jumps/test_frame_timing.py`; all ten cases fail at 9700f3f.
+
+## Stalls of the host
+
+On a starved host, a scout with exact poses once flew by [a false correction of 26 m](../../runtime/decisions/driver-loop.md#what-went-wrong). Reading the devices before the clock was meant to fix that, and nobody could repeat the run.
+A fuzzer did: it flies the localizer for 40 s, and stalls 2% of its cycles for 0.2 to 10 s, before the reads and between them.
+
+| Code, with the devices read before the clock | Flights with a correction over 0.5 m | Largest | Lost |
+|---|---|---|---|
+| Before | 80 of 100 | 40 m | 75 |
+| A tracked position may be as old as the stall before it, and the tracked velocity is at most the speed limit | 3 of 100 | 6.6 m | 2 |
+| A step over a gap no longer predicts the next step at its full length | 8 of 500 | 8.9 m | 20 |
+| A frame's step may span the last stall and its own interval, and at least the median interval | 0 of 500 | | 0 |
+
+**Wrong guess:** that the order of the reads matters. With the clock first, 68 of 100 flights had such a correction. A stall between the two reads gives one step too little time in either order, and only
+its place differs. With the devices first it is the step *after* the long interval, which the detector can allow for. A correction far above the stall's flight came from a velocity that was
+measured over such a step, and then extrapolated over the next stall.
+
+The scout was unverified after each such jump, so it wrote nothing from that pose. `test_stalls_of_the_host_give_no_correction` runs 40 of these flights.

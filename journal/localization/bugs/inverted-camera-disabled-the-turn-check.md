@@ -10,4 +10,4 @@
 **Fix.** The order of the columns is compared with that of the rows. Upright cameras are unaffected. The turn check alone now notices 5 of
 16 turns of 8 degrees with the inverted camera, and 3 with the upright one. A camera on its side has never had this check.
 
-**Test.** `tests/localization/test_inverted_camera.py`, whose inverted case failed before.
+**Test.** `tests/localization/test_camera_mount.py`, whose inverted case failed before.

@@ -9,4 +9,4 @@ position already had the jump, so the lag was the jump's size, and excused it in
 **Fix.** The lag grows by at most the distance between two deliveries. If that distance exceeds the speed limit, it grows only by
 what the limit allows in the added delay. Asking the depths whenever the lag excuses a step was not chosen, since they may be undecided.
 
-**Test:** `tests/localization/test_late_jumps.py`, also with a delay above the frame interval.
+**Test:** `tests/localization/jumps/test_frame_latency.py`, also with a delay above the frame interval.

@@ -1,7 +1,7 @@
 # Slides along a corridor go unnoticed, and bent corridors keep their drift
 
 **Found by** the project's own measurements ([small-turns.md](../decisions/small-turns.md), [pose-correction.md](../decisions/pose-correction.md)). Both are
-partly fixed. The expected failures are in `tests/localization/test_pose_limits.py`.
+partly fixed. The expected failures are in `tests/localization/test_known_limits.py`.
 
 ## Slides
 

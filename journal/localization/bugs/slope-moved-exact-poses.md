@@ -23,4 +23,4 @@ needs at least 95%. On new seeds in three sloping buildings, 0 of 96 flights exc
 
 **What stays.** The full sensor keeps its early corrections while the swarm is undecided. One of 112 exact flights then reached 0.22 m.
 
-**Test.** `test_exact_poses_stay_exact_on_a_slope_with_a_coarse_sensor` in `tests/localization/test_pose_limits.py`.
+**Test.** `test_exact_poses_stay_exact_on_a_slope_with_a_coarse_sensor` in `tests/localization/test_known_limits.py`.

@@ -14,4 +14,4 @@ That left 4 of the 6 alarms and all 9, and noticed 247 injected errors of 336 in
 
 [Three more attempts](thin-stairs-made-scouts-lost.md) failed too.
 
-**Test** (expected failure): `tests/localization/test_level_sheets.py`.
+**Test** (expected failure): `tests/localization/test_thin_surfaces.py`.

@@ -39,9 +39,20 @@ among the shelves. Many came from a surface that one frame saw from nearby, and 
 A scout that moves on shares few points with the frames before its alarm: 62 in the first case. And if an error is noticed late, those
 frames already have it. Not tried: flying a lost scout back into mapped space, where the search can verify its pose.
 
-**Faster floor changes (2108e90f) made it more frequent.** In the test's building, with seeds 5 to 16 and 16 x 12 pixels, 9 of 72 scouts become lost
-within 60 s, against 2 before that commit. With seeds 1 to 12, it is now 1 of 72 at 32 x 24 and none at 64 x 48. The test's seed 3 loses two scouts, and is an
-expected failure. Both had reversed on the stairs, which changes the step by more than 0.8 m and so may hide a jump. For the next ten frames,
-conflicts need no motion that explains them, and the missed stairs suffice. Not tried: turning less abruptly on stairs.
+**Faster floor changes (2108e90f) made it more frequent.** In the test's building, with seeds 5 to 16 and 16 x 12 pixels, 9 of 72 scouts became lost
+within 60 s, against 2 before that commit. Most had reversed on the stairs. That changes the step by more than 0.8 m, as a jump against the direction of flight does, and for the next ten
+frames conflicts needed no motion that explains them.
 
-**Tests.** `test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion`, of which two seeds failed before, and the expected failure after it.
+The next step tells the two apart: after a jump the earlier velocity returns, and after a reversal it does not. Under 24 x 18 pixels, only the first now lifts the need for an explanation, one frame later than before.
+Denser sensors keep the stricter rule: at 24 x 18 and 32 x 24, 2 and 1 of 72 scouts were lost, none of them by it.
+
+| | Before | After |
+|---|---|---|
+| Sound scouts that are lost, of 96 on seeds 1 to 16 | 11 | 4 |
+| Those with no motion that explains their conflicts | 7 | 0 |
+| Jumps of 0.85 and 1.1 m against the flight that are unnoticed after 10 s: steered, of 396 | 3 | 3 |
+| The same flights without their waypoints, of 360 | 12 | 13 |
+
+The other four, all on seeds 5 to 16, have a motion that explains the missed stairs by chance.
+
+**Tests.** `test_thin_stairs_that_distant_rays_missed_are_no_wrong_motion`.

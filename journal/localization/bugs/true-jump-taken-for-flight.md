@@ -38,4 +38,4 @@ step takes 14 projections instead of 2. Other steps are unchanged; 72 of 72 flig
 
 **Open.** A jump that the speed limit or the noise threshold permits, after a gap, repetitions or a burst, is never shown to the depths.
 
-**Test.** `tests/localization/test_jump_estimate_error.py`; all cases failed before. The gap is its expected failure.
+**Test.** `tests/localization/jumps/test_flight_like.py`; all cases failed before. The gap is its expected failure.

@@ -78,6 +78,17 @@ Some deltas leave between an error and its detection, and merged evidence never 
 the verified floor of every open hall. So the radius is raised afterwards. A scout keeps its last 96 writes, each with the time of its last frame. When a match moves a pose that had been verified, each tile with
 a frame since the doubt began gets a delta without content, whose radius is the largest displacement of the tile's corners. A scout that is destroyed or never matches again raises nothing.
 
+### When the error began
+
+That radius, the samples that are withheld, and the scout's own points in its match all depend on the date of the error. Two dates were too late.
+
+- **A turn** was dated by the last frame that did not favour one. Columns favour nothing, so on `field`'s floors 39 of 143 suspected turns counted frames as trusted that were up to 13 s younger than the turn.
+  Those were written without a radius even after the match. Each turn is now dated by the last frame that *refuted* it, with a log-likelihood ratio under −3. None of the 143 is late, and the date is 2 to 4 s early in the median, and
+  5 to 16 s for one in ten.
+- **An error that only conflicts show** was dated by the first conflict, although it may be as old as the last verification. All of the last 96 writes now get the radius.
+
+Not built: a radius at the moment of the suspicion, for a scout that never matches again. A tile's radius never falls, so each wing at a small angle would cost verified floor for good.
+
 ## What cannot be decided
 
 Take two worlds. In one the drone flies the path p, and its odometry is right. In the other it flies p - e(t), and its odometry has the error e(t).

@@ -11,4 +11,4 @@ failed only for the readers whose versions had fallen, and listed nothing under 
 
 **What stays.** After a later recovery, the audit still accepts them.
 
-**Test.** `test_restoration_without_a_recovery_excuses_no_other_version` in `tests/evaluation/test_audit.py`.
+**Test.** `test_restoration_without_a_recovery_excuses_no_other_version` in `tests/evaluation/audit/test_checks.py`.

@@ -13,4 +13,4 @@ telemetry without one is refused. A stamp in the node's directory would not do, 
 
 **Cost.** One empty file for each node.
 
-**Test.** The tests `..._earlier_release` in `tests/evaluation/test_repeated_copies.py`, which failed before.
+**Test.** The tests `..._earlier_release` in `tests/evaluation/audit/test_directory_copies.py`, which failed before.

@@ -16,5 +16,5 @@ while a call blocks the node, so a crash would look like a cut. A header line wo
 **Cost.** 29 bytes of disk for each history record, and none on the radio. Runs of earlier releases have neither field, and are judged
 as before. Records after a killed boot's last telemetry, at most 2 s of them, are not counted.
 
-**Tests.** Those of cut and foreign histories in `tests/evaluation/test_incomplete_runs.py`, and
-`test_single_history_of_another_mission_is_not_read` in `tests/runtime/test_node_files.py`. All failed before.
+**Tests.** Those of cut and foreign histories in `tests/evaluation/audit/test_incomplete_runs.py`, and
+`test_single_history_of_another_mission_is_not_read` in `tests/runtime/files/test_node_files.py`. All failed before.

@@ -6,7 +6,7 @@
 
 **Fix.** `RunDirectory.is_remote` is the one test. `replay`, `export`, `render` and `view` refuse a launch disk that never ran here. It costs nothing.
 
-**Tests.** Two in `tests/evaluation/test_replaced_hosts.py`, which failed before.
+**Tests.** Two in `tests/evaluation/audit/test_host_replacement.py`, which failed before.
 
 **A regression.** An independent test found that `export` and `view` then refused a flown tablet disk that was copied without its telemetry.
 A disk with a status now counts as flown (`test_flown_disk_without_telemetry_is_no_launch_disk`).

@@ -11,4 +11,4 @@
 
 **Cost.** None: without a recovery, every epoch is 0.
 
-**Test.** `tests/evaluation/test_base_age_across_epochs.py`.
+**Test.** `tests/evaluation/test_base_age.py`.

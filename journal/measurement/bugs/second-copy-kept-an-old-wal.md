@@ -20,4 +20,4 @@ Only the runs of earlier releases, which lack `stored_s`, are still compared tha
 
 **Cost.** One empty file for each database. Of boots that ran at once, the disk need only match one. A replica that was killed is not compared.
 
-**Test.** `tests/evaluation/test_repeated_copies.py`, which failed before.
+**Test.** `tests/evaluation/audit/test_directory_copies.py`, which failed before.

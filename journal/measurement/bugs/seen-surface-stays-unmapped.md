@@ -21,7 +21,7 @@ does not say where in its 0.25 m the surface lies, and the decoder trims an isol
 ## Small backlogs
 
 A drained mission maps 18 to 20 of the 22 points that were seen only from out of range. The cause was not traced.
-`tests/evaluation/test_no_loss_limits.py` shows this case and the one above.
+`tests/evaluation/scoring/test_no_loss_limits.py` shows this case and the one above.
 
 ## A full tile
 

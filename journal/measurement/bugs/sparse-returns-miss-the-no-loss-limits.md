@@ -26,4 +26,4 @@ Since [small gains are written](../../nodes/bugs/small-gains-were-never-written.
 small sensor misses, 338 lie 0.15 to 0.25 m from mapped surface, and the backlog's two at 0.17 and 0.20 m. Drawing patches larger
 would reach them, but would also draw floor over the rim of every hole, so it was not built.
 
-**Tests.** `tests/evaluation/test_no_loss_limits.py`, as expected failures.
+**Tests.** `tests/evaluation/scoring/test_no_loss_limits.py`, as expected failures.

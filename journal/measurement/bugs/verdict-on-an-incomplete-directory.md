@@ -17,5 +17,5 @@ of a boot that ran during a recorded outage, and files that grow during the audi
 - `report` could refuse as well, but a host that burnt leaves no directory, and its mission's map can still be scored. Such a
   report is invalid, and has `is_audited` false.
 
-**Test.** `tests/evaluation/test_incomplete_runs.py`. The original five cases now all exit with 2. The test of single copies had
+**Test.** `tests/evaluation/audit/test_incomplete_runs.py`. The original five cases now all exit with 2. The test of single copies had
 deleted disks to lose them, and now empties their logs.

@@ -14,6 +14,8 @@ are air bytes into the tablet's radio by the time the map is usable, lost frames
 Tilemesh's `tablet_bytes_at_usable`. Relays report their radio load as `leading`, so the
 `hottest_leader` fault crashes the relay that was busiest over the last 20 s.
 
+It describes planned flights and the defaults of that time. [A later entry](voxel-streaming-in-the-field.md) has exploring flights and today's defaults.
+
 ## Result
 
 `pollard`, default settings, one run each. Tuning used seed 11 and smaller buildings; the two runs

@@ -142,3 +142,16 @@ what would stop 10,000 drones.
 | `radio.bitrate_kbit_s=100` | 138 | 160 | 142 | 19 |
 | `swarm.flight_time_s=150` | 101 | 150 | 139 | 2.0 |
 | `swarm.flight_time_s=100` | 101 | Never | 139 | 2.1 |
+
+## Later figures that were not measured again
+
+These stood in the manual until the mesh's redesign had outdated them.
+
+| Mission | Seeds | Usable, s | Target, s | Seen enough, s | Sent until usable, MB | Acknowledgement p99, s |
+|---|---|---|---|---|---|---|
+| `pollard` | 5 | 160 (165) | 160 | 142 (148) | 31 (32) | 13 (21) |
+| `pollard` on 16 shared channels | 5 | 225 (265) | 175 | 142 (148) | 86 (101) | 117 (147) |
+
+Of 35 random missions of the third release (`python -m benchmarks.random_missions fly 1300 1335 --stop-when-usable`), 32 became usable, after a median of
+2.9 times their planned flight. Two of the others had one channel at 40% loss, and the third was too imprecise under drift.
+Five ended with unanswered deltas, and in one of those a delta had two copies, not three.

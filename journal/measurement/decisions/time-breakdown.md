@@ -8,6 +8,75 @@
 **Method.** Motion comes from the true trajectories, and a drone's floor is the one on which it stayed longest. Destroyed drones are left out. Computing is the charged operations, and sending and receiving are the
 charged air time; both overlap the flight. The table of percentages covers the time until 90% of the floors are usable. No disk call takes mission time, since only the chip and the radio are modelled.
 
+## `field` against the fourth release
+
+The two commits ran alternately on one idle machine of 32 cores, three seeds at a time, simulated and without a page. Nobody had tuned on these seeds. A cell is usable, explored, MB until usable, and the acknowledgements' p99. All audits were clean.
+
+| Seed | dc459b5 | 2a199b2e | Its last floors | As real processes |
+|---|---|---|---|---|
+| 3401 | 200; 166; 40; 19 | 175; 137; 32; 37 | 10 | 175; 140; 31; 12 |
+| 3402 | 300; 197; 83; 65 | 170; 143; 31; 21 | 11 | 175; 140; 33; 33 |
+| 3403 | 235; 190; 51; 15 | 165; 147; 28; 17 | 11 | 165; 143; 29; 12 |
+| 3404 | 210; 176; 44; 16 | 160; 136; 28; 18 | 2, 5, 6, 9, 10, 11 | |
+| 3405 | 215; 189; 43; 9 | 175; 153; 30; 18 | 10, 11 | |
+| 3406 | Not by 360; 192; 110 by then; 40 | 205; 158; 43; 27 | 11 | |
+| 3407 | 205; 169; 46; 13 | 170; 144; 32; 31 | 11 | |
+| 3408 | 270; 168; 74; 38 | 175; 143; 33; 18 | 9 | |
+| 3409 | 205; 171; 48; 13 | 175; 142; 31; 12 | 11 | |
+| Median | 215; 176; 48; 16 | 175; 143; 31; 18 | | |
+
+Every seed is sooner, by 25 s or more. **The release's median is 215 s on these seeds, not the 265 s that nine others gave it,** so the gain is 40 s, and 33 s of it are the flight's. The median lag fell from 36 to 27 s, and the worst from over 168 to 47 s.
+The acknowledgements' p99 has not improved. A batch took 365, 412 and 308 s of wall time before, and 285, 300 and 265 s after. Collisions rose from 3 to 5 of 2,160 drones.
+
+Seed 3401 as real processes took 1.4 to 1.7 times the limit:
+
+| Usable, s | Explored, s | Planned flight, s | One pass of views, s of air | MB |
+| --- | --- | --- | --- | --- |
+| 175 | 140 | 126 | 11.3 | 39 |
+
+| Phase, s | Count | Half | 90% | Last |
+| --- | --- | --- | --- | --- |
+| Drones launched | 219 | 30 | 53 | 60 |
+| Replicas landed | 44 | 72 | 116 | 142 |
+| Shards committing | 48 | 80 | 110 | 126 |
+| Scouts on their floor | 175 | 90 | 118 | 138 |
+| Scouts first acknowledged | 175 | 98 | 130 | 159 |
+| Floors explored | 12 | 127 | 136 | 140 |
+| Floors usable on the tablet | 12 | 150 | 165 | 175 |
+
+| Geometry delta, s | Median | 90% | 99% |
+| --- | --- | --- | --- |
+| First seen to submitted | 11.2 | 34 | 72 |
+| Submitted to acknowledged | 2.0 | 4.1 | 10.6 |
+| Acknowledged to on the tablet | 3.1 | 16.8 | 52 |
+
+| % of 165 s | Computing | Sending | Receiving | Before launch | In transit | Moving on its floor | Still |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Scouts | 26 | 0.7 | 5.1 | 21 | 33 | 45 | 0.1 |
+| Replicas | 8.7 | 9.2 | 10.6 | 3.6 | 32 | 9.7 | 55 |
+| Busiest relay | 6.9 | 19.1 | 20 | 6.7 | 3.9 | 10.0 | 79 |
+| Tablet |  | 3.9 | 18.9 |  |  |  |  |
+
+| Floor | Scouts | Destroyed | Median arrival | Last relay | Explored | Usable |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 | 10 | 9 | 56 | 58 | 121 | 140 |
+| 1 | 8 | 1 | 64 | 58 | 127 | 145 |
+| 2 | 10 | 3 | 68 | 60 | 126 | 150 |
+| 3 | 11 | 0 | 76 | 72 | 126 | 150 |
+| 4 | 11 | 2 | 80 | 84 | 122 | 145 |
+| 5 | 12 | 3 | 86 | 76 | 129 | 160 |
+| 6 | 14 | 1 | 86 | 86 | 129 | 165 |
+| 7 | 15 | 0 | 86 | 90 | 125 | 150 |
+| 8 | 17 | 1 | 93 | 94 | 127 | 160 |
+| 9 | 23 | 0 | 98 | 108 | 133 | 165 |
+| 10 | 20 | 0 | 105 | 128 | 136 | 175 |
+| 11 | 24 | 1 | 110 | 142 | 140 | 155 |
+
+The scouts have seen every floor by 140 s. The rest is evidence that waits: 11 s on its scout in the median, and 34 s at the p90, against 2 s for consensus and 3 s for the feed.
+[Voxel streaming](voxel-streaming-in-the-field.md) is usable 15 s sooner after the same flight time.
+
+`field-1000`, seed 3401, was usable at 345 s and explored at 255 s, where its planned flight takes 246 s. It sent 218 MB, and a view waited 20 s in the median. So the feed is its limit, not the flight.
+
 ## `field` with early votes, coverage broadcasts and faster floor changes
 
 Seed 3301 at 5e853eb2 with `sensor.thermal`, simulated: 1.5 to 1.8 times the limit. Without that sensor, the seed took 175 s.
@@ -73,7 +142,7 @@ On the same seeds, the lag fell from 29, 76 and 53 s to 20, 28 and 22 s, and the
 The final recall, 30 s after usable, fell from 0.99 to 0.98. The p99 has not improved.
 
 **What stands in the way.** Shards now commit as their replicas land. A middle floor is among the last in five of the nine runs, although it is seen 20 s before the top: its evidence waits on the scouts and for the feed.
-Seed 3305's lag of 64 s is not traced.
+Seed 3305's lag of 64 s came from [dead ends in the mesh](../../network/decisions/dead-ends.md). With detours out of them, it takes 180 s.
 
 As 241 real processes, seed 3301 also took 175 s. `field-1000` (seed 3301) was explored at 275 s and usable at 340 s. Its lag of 65 s has hardly changed from 68 s on another seed, and its middle floors are last.
 

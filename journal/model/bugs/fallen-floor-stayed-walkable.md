@@ -45,7 +45,7 @@ takes about 650, or 30% on top of packed samples, and that scout sheds none.
 
 A late read still retracts no walls, so the sides of a fallen car stay until a scout looks again.
 
-`tests/model/test_late_reads.py` and `tests/nodes/test_late_retraction.py` show it.
+`tests/model/test_late_reads.py` and `tests/nodes/scout/test_retraction.py` show it.
 
 ## Late evidence closed small holes
 

@@ -12,6 +12,6 @@ the retracted walls of that cell. It dropped their keys, but not their ticks.
 **Fix.** Both drop the ticks with their patches. No format changes, and a delta that could be merged before gives the same state.
 The first case, in which 4 of 5 replicas had stopped, now ends without a violation.
 
-**Tests.** `tests/model/test_late_retraction_times.py` merges late retractions into states with random thin cells, and halves one. Both failed before.
-`tests/model/test_random_merges.py` merges the deltas and views of random scenes in any order; 6 of its 8 seeds failed before. A longer run
+**Tests.** `tests/model/test_retraction_times.py` merges late retractions into states with random thin cells, and halves one. Both failed before.
+`tests/model/test_merge_properties.py` merges the deltas and views of random scenes in any order; 6 of its 8 seeds failed before. A longer run
 of that kind, with 43,000 merges, raised no further error. Any other error in a merge would still stop the shard's replicas.

@@ -127,3 +127,22 @@ despite such votes gave 0.69 against 0.66, which is within the spread, and was n
 
 **A false notice.** In `field-demo`, a ceiling's code went from 1328 to 1424 and later to 1376. A GEOMETRY code follows its neighbours', so it can be 42 units off on either side, and a small replacement flipped it by two steps.
 Between two such views, a notice now needs more than that.
+
+## Sunken floor and its verification
+
+Eight exploring flights verified the hall, and then two parts of it sank by 0.1 m. Scouts saw 14 of the 16 pits again, each in 14 to 53 frames. Of their 969 inner pixels, 829 had been verified.
+At the end, 41 were still at the old height, and none of those was verified, since a replacement clears the verdicts in and around it. Of 596 pixels on the rims, 18 were still `FLAT`: a ledge withholds a verdict, but does not withdraw an earlier one.
+The other two pits were in one and three frames, and stayed verified as of the earlier visit.
+
+## Rubble
+
+`--rubble` lifts or lowers two heaps of blocks of 0.4 m. A heap has no mapped plane in which a step could show. Height errors of the mapped tops, for 8 heaps after 60 s:
+
+| Move | Median error | p90 of its size | Notices |
+|---|---|---|---|
+| None | −0.03 to 0.03 m | 0.08 to 0.13 m | |
+| Up by 0.15 m | −0.06 to −0.11 m | 0.16 to 0.21 m | 0 |
+| Down by 0.15 m | 0.03 to 0.09 m | 0.15 to 0.20 m | 1 |
+| Up by 0.2 m | −0.04 to −0.09 m | 0.15 to 0.22 m | 3 |
+
+So half to two thirds of such a move is drawn, and the error's p90 exceeds the radius of 0.15 m by up to 0.07 m. The measure takes each block's top as level, which is part of the first row.

@@ -30,4 +30,4 @@ not avoid each other's sectors. A claim lives 35 s, so it now carries the low 16
 A table of 32-bit times exceeded its memory limit at 4,000 drones (104 kB), so it keeps 16-bit offsets from an origin that advances.
 
 **Tests.** `test_evidence_is_ordered_for_a_week`, and `test_merge_does_not_depend_on_the_origin_of_time`, which merges the same frames early and
-late and requires identical geometry, in `tests/model/test_observation_times.py`. `tests/missions/test_late_missions.py` flies at 19 hours and at 7 days.
+late and requires identical geometry, in `tests/model/test_observation_times.py`. `tests/missions/test_mission_time.py` flies at 19 hours and at 7 days.

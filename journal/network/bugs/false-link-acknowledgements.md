@@ -39,4 +39,4 @@ Whole missions, with [the timeouts](../../replication/bugs/elections-outlasted-t
 
 A failed link now duplicates its unconfirmed messages. Whoever destroys all frames for a message's lifetime still drops it.
 
-**Tests.** `tests/network/test_false_acknowledgements.py`, and `test_forged_acknowledgement_drops_no_message`.
+**Tests.** `tests/network/test_link_acknowledgements.py`, and `test_forged_acknowledgement_drops_no_message`.

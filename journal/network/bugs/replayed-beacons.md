@@ -17,4 +17,4 @@ neighbour does, but a scout has six links, and 48 replicas that launch together 
 **What remains.** A node believes a recording between its boot and the first new beacon, and so does a swarm whose nodes all restarted
 at once. A beacon that is carried elsewhere within 9 s nominates a link, whose handshake then fails.
 
-**Tests.** `tests/network/test_replayed_broadcasts.py`, and the three tests of replays in `tests/network/test_mesh_limits.py`.
+**Tests.** `tests/network/test_replay_protection.py`, and the three tests of replays in `tests/network/test_mesh_limits.py`.

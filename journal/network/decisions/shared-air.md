@@ -21,7 +21,7 @@ replication: the reachable host with the lowest id starts an empty one, and queu
 
 ## What testing found
 
-`tests/runtime/test_shared_air.py` kills, pauses and cuts off the air's host and another one, and
+`tests/runtime/hosts/test_shared_air.py` kills, pauses and cuts off the air's host and another one, and
 `test_host_faults.py` checks the promises with real nodes.
 
 - Only a drone's own host saw its collision. That host then drew other fault targets than the rest, so the

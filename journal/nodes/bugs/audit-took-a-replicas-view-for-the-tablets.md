@@ -19,4 +19,4 @@ submitted deltas and earlier views. The rule for the tablet's views is unchanged
 
 **Cost.** One more field in each restored view. A mission without a recovery has none.
 
-**Test.** `tests/nodes/test_gap_view_audit.py`. It also requires a violation for the same view from the tablet, and for an impossible version.
+**Test.** `tests/nodes/recovery/test_restoration_audit.py`. It also requires a violation for the same view from the tablet, and for an impossible version.

@@ -18,4 +18,4 @@ A tile with free cells that its cached base lacks is read first, which costs one
 The first guess was that the redundancy filter withheld the points. Sending every buffered patch changed little (0.984 to 0.989,
 on an earlier commit).
 
-`test_backlog_on_an_old_cached_base_erases_no_surface` in `tests/nodes/test_sample_loss.py` shows it.
+`test_backlog_on_an_old_cached_base_erases_no_surface` in `tests/nodes/scout/test_sample_delivery.py` shows it.

@@ -11,4 +11,4 @@ the recovery therefore sent no view, from which the tablet would have learned th
 
 **Cost.** One view for each tile, which a new subscription sent already.
 
-**Test.** That test, in `tests/nodes/test_restoration_after_recovery.py`, which failed before.
+**Test.** That test, in `tests/nodes/recovery/test_restoration.py`, which failed before.

@@ -8,4 +8,4 @@
 
 That [let a reset odometry pass](reset-odometry-passed-for-a-late-start.md), so the entrance must now be unmapped too.
 
-**Test.** `tests/nodes/test_late_launch.py`, which failed before.
+**Test.** `tests/nodes/scout/test_launch.py`, which failed before.

@@ -21,5 +21,5 @@ the stall after one survey. The recovery continues from that survivor, and loses
 
 ## Tests
 
-In `tests/nodes/test_recovery.py`, `test_lone_survivor_that_restarts_is_reported_at_once_and_loses_nothing` requires the stall within 20 s of the
+In `tests/nodes/recovery/test_operator_recovery.py`, `test_lone_survivor_that_restarts_is_reported_at_once_and_loses_nothing` requires the stall within 20 s of the
 fault, and a clean audit after the recovery. `test_lone_survivor_that_restarts_resumes_without_the_operator` is expected to fail.

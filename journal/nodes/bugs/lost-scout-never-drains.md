@@ -13,5 +13,5 @@ doubt, and the status counts them as `buffered`.
 
 **Cost.** Only the status changes. The test's mission drains at 34 s instead of timing out at 200 s.
 
-**Test.** `test_scout_that_is_lost_at_its_last_frame_drains` in `tests/nodes/test_sample_loss.py` fails without the fix. No independent test
+**Test.** `test_scout_that_is_lost_at_its_last_frame_drains` in `tests/nodes/scout/test_sample_delivery.py` fails without the fix. No independent test
 has followed.

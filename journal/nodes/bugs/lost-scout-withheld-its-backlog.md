@@ -14,4 +14,4 @@ draining: no frame can end that state, so the run would only reach its timeout.
 **What stays.** Tiles of the last 20 s are in doubt. So are all tiles of a scout that is lost through conflicts with the map, since
 those do not date the error. Scouts that are not lost behave as before.
 
-**Tests.** `tests/nodes/test_lost_at_landing.py`. Both cases of the backlog failed before.
+**Tests.** `tests/nodes/scout/test_landing.py`. Both cases of the backlog failed before.

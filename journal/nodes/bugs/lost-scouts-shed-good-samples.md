@@ -18,4 +18,4 @@ That mission sheds nothing now, with a `backlog_recall` of 0.975.
 The risk is an error that ends by itself without a second wrong motion being noticed: its samples are then written. It was not
 measured. Keeping samples after any number of wrong motions would write those of every such error.
 
-`tests/nodes/test_sample_loss.py` shows both cases.
+`tests/nodes/scout/test_sample_delivery.py` shows both cases.

@@ -19,8 +19,8 @@ have left clears only when a scout has flown there. No message can show that a r
 
 **Cost.** On two `field-demo` seeds, the upper floors counted as heard 3 to 6 s later.
 
-**Tests.** `test_positions_that_a_relay_carries_out_of_a_floor_prove_no_contact` in `tests/nodes/test_contacts.py`, and
-`test_relay_flags_the_states_that_it_has_carried_to_another_floor` in `tests/nodes/test_position_reports.py`.
+**Tests.** `test_positions_that_a_relay_carries_out_of_a_floor_prove_no_contact` in `tests/nodes/tablet/test_contacts.py`, and
+`test_relay_flags_the_states_that_it_has_carried_to_another_floor` in `tests/nodes/tablet/test_position_reports.py`.
 
 ## Two carried positions within the interval
 

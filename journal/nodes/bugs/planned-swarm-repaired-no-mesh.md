@@ -22,5 +22,5 @@ leave its tiles current.
 nodes have no other channel. A gap within one floor is not bridged by scouts that still hear a relay of that floor. And a shard that
 has lost a majority of its voters needs the operator, since the survivors cannot know what the others had acknowledged.
 
-**Tests.** `test_planned_swarm_bridges_two_destroyed_floors` in `tests/nodes/test_mission_limits.py`, and
-`tests/nodes/test_planned_relays.py`, which also checks that the role ends and that other faults do not start it.
+**Tests.** `test_planned_swarm_bridges_two_destroyed_floors` in `tests/nodes/test_known_limits.py`, and
+`tests/nodes/scout/test_relaying.py`, which also checks that the role ends and that other faults do not start it.

@@ -30,4 +30,4 @@ send reports too. After a wipe with no scout left, the radii stay. On two seeds,
 `tests/nodes/test_drift_verdict.py`, which has the expected failure.
 
 **Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
-`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.
+`tests/nodes/scout/test_pose_verification.py` and `test_pose_radii.py`.

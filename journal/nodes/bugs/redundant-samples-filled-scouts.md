@@ -18,4 +18,4 @@ while caches remain.
 had again evicted its frames: it held about 220 tiles that awaited a write, and 160 whose gain was too small for one. `final_recall`
 was 0.999. `test_drained_scout_holds_no_new_surface` is an expected failure.
 
-**Test.** `test_samples_that_add_nothing_displace_no_frames_and_are_not_shed` in `tests/nodes/test_sample_loss.py`.
+**Test.** `test_samples_that_add_nothing_displace_no_frames_and_are_not_shed` in `tests/nodes/scout/test_sample_delivery.py`.

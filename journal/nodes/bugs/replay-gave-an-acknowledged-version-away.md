@@ -16,4 +16,4 @@ recovery's epoch. A log now takes its numbers from the one with the latest epoch
 
 **Cost.** `replay` reads the histories of a run with a recovery. The checker no longer accepts a superseded log's entry for an applied version.
 
-**Test.** `tests/nodes/test_replayed_versions.py`, which failed before.
+**Test.** `tests/nodes/recovery/test_replay.py`, which failed before.

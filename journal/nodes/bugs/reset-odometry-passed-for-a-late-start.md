@@ -11,4 +11,4 @@ contradict its pose. But it knows its position only from the odometry, and odome
 
 **Cost.** A scout that starts late at a mapped entrance waits for mapped walls, or 15 s. Seeds 1 and 4 of the first case now get no delta acknowledged.
 
-**Test.** `test_scout_at_a_mapped_entrance_is_not_verified_by_its_first_read` in `tests/nodes/test_late_launch.py`, which failed before.
+**Test.** `test_scout_at_a_mapped_entrance_is_not_verified_by_its_first_read` in `tests/nodes/scout/test_launch.py`, which failed before.

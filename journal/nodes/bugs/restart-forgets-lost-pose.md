@@ -34,4 +34,4 @@ undone jump only in memory, and the scout repeats it every 10 s.
 **Tests.** `tests/nodes/test_restarted_poses.py`, which has the expected failure too.
 
 **Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
-`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.
+`tests/nodes/scout/test_pose_verification.py` and `test_pose_radii.py`.

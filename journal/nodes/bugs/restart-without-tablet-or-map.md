@@ -10,4 +10,4 @@
 **Test** (expected failure): `test_sound_scouts_that_restart_in_unmapped_space_write` in `tests/nodes/test_pose_false_alarms.py`.
 
 **Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
-`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.
+`tests/nodes/scout/test_pose_verification.py` and `test_pose_radii.py`.

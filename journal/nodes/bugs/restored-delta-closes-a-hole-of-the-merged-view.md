@@ -28,5 +28,5 @@ has as free, is dropped until a scout sees it again. Missions without a recovery
 
 That loss, and an older backlog's removal of rubble that only the view had, have [their own entry](../../model/bugs/merged-view-and-backlog-lose-rubble.md).
 
-**Tests.** `test_restored_deltas_keep_a_hole_of_the_tablets_view_open` in `tests/nodes/test_restoration_after_recovery.py`, and
+**Tests.** `test_restored_deltas_keep_a_hole_of_the_tablets_view_open` in `tests/nodes/recovery/test_restoration.py`, and
 `test_only_a_newer_delta_closes_a_hole_of_the_view` in `tests/model/test_restored_views.py`.

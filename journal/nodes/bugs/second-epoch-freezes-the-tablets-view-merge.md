@@ -13,4 +13,4 @@ starts anew in each epoch. Answering the old request was no option: the reply mu
 
 **Cost.** One more request per epoch. A view that the log already has is recognized by its id, and is not merged twice.
 
-**Test.** `test_tablet_merges_its_views_after_a_second_epoch` in `tests/nodes/test_restoration_after_recovery.py`.
+**Test.** `test_tablet_merges_its_views_after_a_second_epoch` in `tests/nodes/recovery/test_restoration.py`.

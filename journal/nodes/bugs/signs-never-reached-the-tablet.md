@@ -49,7 +49,7 @@ those views to find the surface, so nothing was gained, and the order stays.
 | Views above 80 kB | 18.17 | 46 |
 | All views that are out of sight | 17.90 | 40 |
 
-`tests/nodes/test_color_delay.py` shows the delay as an expected failure. Bulk waits until the map stops growing, so at 10 kbit/s no tile
+`tests/nodes/feed/test_color_delay.py` shows the delay as an expected failure. Bulk waits until the map stops growing, so at 10 kbit/s no tile
 had a texture after 600 s, against 64 of 100 at 250 kbit/s. No fix was tried: it would take the air from geometry.
 
-**Tests.** `tests/nodes/test_markings.py` and `tests/model/appearance/test_markings.py`.
+**Tests.** `tests/nodes/scout/test_markings.py` and `tests/model/appearance/test_markings.py`.

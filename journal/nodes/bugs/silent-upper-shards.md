@@ -45,4 +45,4 @@ left a live shard silent for the 70 s that were watched in 2 of 3 runs, and in n
 Withholding the appearance permit while a shard is silent changed nothing in this run.
 
 **Tests.** The expected failures in `tests/nodes/test_slow_subscription.py` show cause 2. That in
-`tests/network/test_stale_routes.py` shows the lost route of cause 1, but not the detours.
+`tests/network/test_route_expiry.py` shows the lost route of cause 1, but not the detours.

@@ -40,4 +40,4 @@ In the runs that were traced, only colour was left after `duration_s`. It starts
 scenario's limit lies in the middle of the spread. The recall was lower in 13 of 16 seeds, but not on planned flights; its cause was not traced.
 
 **Tests.** `test_drained_scout_holds_no_new_surface` and `test_flying_scout_writes_small_gains_of_tiles_that_it_has_left` in
-`tests/nodes/test_sample_loss.py`.
+`tests/nodes/scout/test_sample_delivery.py`.

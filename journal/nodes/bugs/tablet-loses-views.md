@@ -28,6 +28,6 @@ and the "Changed" warnings come. Only the last status is kept.
 Each commit of views also writes a page of the index. Damage in the last 15 s of a mission, or after it, leaves its tile missing,
 with a warning. The layout has no checksum; a running tablet rewrites it at each check.
 
-Tests, in `tests/nodes/test_tablet_storage.py`: `test_failed_commit_of_a_vote_loses_no_view`,
+Tests, in `tests/nodes/tablet/test_storage.py`: `test_failed_commit_of_a_vote_loses_no_view`,
 `test_running_tablet_repairs_a_damaged_view`, `test_damaged_tile_number_does_not_expose_the_previous_view` and
 `test_damaged_page_costs_a_starting_tablet_only_the_views_on_it`.

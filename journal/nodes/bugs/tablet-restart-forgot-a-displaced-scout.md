@@ -11,4 +11,4 @@
 **Test.** `test_tablet_does_not_clear_a_displaced_scout` in `tests/nodes/test_pose_false_alarms.py`, which failed before.
 
 **Superseded** by [verification against the map](../../localization/decisions/verify-before-writing.md), whose tests are in
-`tests/nodes/test_pose_verification.py` and `test_pose_radii.py`.
+`tests/nodes/scout/test_pose_verification.py` and `test_pose_radii.py`.

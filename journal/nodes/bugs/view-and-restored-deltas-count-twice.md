@@ -17,4 +17,4 @@ came from it, which would change the tile format.
 **Cost.** A restored tile can have less weight than before, so new evidence moves it sooner. A delta that is restored before the view
 is merged is not marked, and the view then adds 1 per patch.
 
-**Test.** `test_restore_counts_evidence_once` in `tests/nodes/test_restoration_after_recovery.py`.
+**Test.** `test_restore_counts_evidence_once` in `tests/nodes/recovery/test_restoration.py`.

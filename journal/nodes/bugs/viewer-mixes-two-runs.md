@@ -13,4 +13,4 @@ The same code failed every request while a rebuilt file was still empty. It now 
 status that it read, so that they turn stale. A replacement costs one read of the new file.
 
 Tests: `test_reader_does_not_mix_in_a_run_that_replaces_its_own` and
-`test_reader_serves_its_views_while_a_new_database_cannot_be_written` in `tests/nodes/test_tablet_storage.py`.
+`test_reader_serves_its_views_while_a_new_database_cannot_be_written` in `tests/nodes/tablet/test_storage.py`.

@@ -59,5 +59,27 @@ On seed 3202 with the faster elections, the map was usable at 180 s and explored
 3.0 on the leader and 2.7 in the mesh. The top floor's detail recall then stood at 0.849 for one more sample.
 
 **Floors 1 to 8 now lag 18 to 39 s, against 12 to 25 s.** Of the detail that had been seen when they were explored, 3 to 7% was missing 40 s later, against 2 to 4%. The likely cause is that the reads in vain
-had also carried small gains, which now wait for their price. Those floors had slack here, but one passed only 4 s before the top floor's surface did. Untried: a residual of 25 cells in place of 10, or a lower
+had also carried small gains, which now wait for their price. Those floors had slack here, but one passed only 4 s before the top floor's surface did. Untried: a lower
 price for a floor that is 75 to 92% known, with a higher one before and after.
+
+## Shorter waits again, once the shards start sooner
+
+Each variant changes one constant of f9bb86ab. A cell is usable and explored in s, the mean lag of a floor, and MB until usable. None was kept.
+
+| Variant | Seed 3304 | Seed 3307 |
+|---|---|---|
+| **None** | 175; 142; 25.0; 32.5 | 175; 148; 22.9; 30.3 |
+| A residual of 25 cells, not 10 | 180; 143; 26.6; 34.3 | 170; 147; 21.4; 29.0 |
+| A scouts' price of 30, not 55 | 200; 140; 28.8; 42.9 | 170; 149; 21.4; 32.2 |
+| A gain exponent of 1, not 1.3 | | 175; 145; 23.4; 32.1 |
+
+The residual changes the lag by 1.5 s in either direction, so it does not explain the middle floors. The lower price shortened the scouts' wait on seed 3307's last floors from 10 s to 7 or 8 s, and their views then waited 8 to 9 s on the leaders.
+On seed 3304, three shards lost their leaders at 110 and 120 s and needed 26 to 36 s to commit again, against one and 18 s at the usual price.
+
+Two things were wrong in the guess above:
+
+- **Part of a middle floor's lag is no wait.** Its time of exploration counts the frames of passing scouts, whose evidence is deferred. On seed 3304, floor 7 was explored at 129 s, but the surface with which it passed had been seen only by 150 s.
+  That surface took 23 s to the tablet, and the top floor's took 20 s.
+- **The slowest seed was not slow by its price.** Its packets were dropped at [dead ends](../../network/decisions/dead-ends.md).
+
+In 19 of the 20 runs here and in that entry, the last sample that was not usable missed the detail recall. Untried: a higher gain for surface away from floors and ceilings.

@@ -20,7 +20,7 @@ No view waits for a round trip. [The architecture](../../../docs/architecture.md
 
 **Why the nonce suffices.** Whatever an earlier boot showed was committed before this boot drew its nonce. A leader that a quorum
 confirms after it has heard the nonce has all of that. `testbed/faults/mutations.py` plants both halves of the bug: the fault search
-catches `accept_earlier_nonce`, and `tests/nodes/test_feed.py` catches `tag_views_unconfirmed`, which needs a deposed leader that only the tablet hears.
+catches `accept_earlier_nonce`, and `tests/nodes/feed/test_push.py` catches `tag_views_unconfirmed`, which needs a deposed leader that only the tablet hears.
 
 **Only leaders send.** The nearest member saved hops, but would need its own confirmation, and an agreement on which member sends.
 

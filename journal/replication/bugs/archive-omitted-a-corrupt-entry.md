@@ -11,4 +11,4 @@ Every archive is made after a repair from parity, and the restorer rebuilds an e
 
 **Cost.** Archiving reads the log twice more.
 
-**Tests.** `tests/replication/test_archive_damage.py`.
+**Tests.** `tests/replication/recovery/test_superseded_logs.py`.

@@ -36,4 +36,4 @@ with it. They sent 7.4, 6.6 and 6.9 MB before, and 7.9, 6.6 and 6.7 MB with it. 
 A corrupt last entry has no successor to identify it. It is dropped, and the replica catches up as a new copy. A lone survivor with
 a gap cannot be repaired, but its recovery [restores the later deltas](lone-log-lost-deltas-behind-a-gap.md). A pass over a log of 10 MB takes over five minutes.
 
-Test: `tests/replication/test_log_gaps.py`. Its test of overlapping damage under load also passed on 150 seeds.
+Test: `tests/replication/storage/test_log_gaps.py`. Its test of overlapping damage under load also passed on 150 seeds.

@@ -35,4 +35,13 @@ one channel, at 50% loss or with 1,000 drones.
 another member's pre-vote ends one's own. Beside two old disks that kept standing, the only current member named its restarted leader for ever. The name now also expires after 15 s.
 Seed 7750019 of `RevivalSearch` found it, and is a test.
 
-**Tests.** `tests/replication/test_slow_paths.py`, and `test_shards_answer_within_20_minutes_on_one_slow_lossy_channel`.
+**The failure detector ignored the frame time.** The test at 10 kbit/s failed again after an unrelated change had moved one scout's timing by a millisecond. A frame takes 1.1 s there, so a live member
+is often silent for 3 s. The leaders dropped and added members about 60 times in 20 minutes, and those messages left the scouts no air time. The detector's timeouts now grow by the factor that already
+stretched retries on slow radios. It is 1 for frames of up to 0.25 s, so no other mission changes.
+
+| Six seeds | Deltas acknowledged in 20 minutes | First acknowledgement, s |
+|---|---|---|
+| Before | 0, 0, 1, 4, 6, 13 | Never (twice), 458 to 971 |
+| After | 2, 4, 5, 12, 14, 16 | 359 to 798 |
+
+**Tests.** `tests/replication/raft/test_slow_witnesses.py`, and `test_shards_answer_within_20_minutes_on_one_slow_lossy_channel`.

@@ -17,4 +17,4 @@ answers each heartbeat with `DiskFailure`. The leader then asks for a reply, get
 It costs one sync of each replica per pass. A member is replaced within 90 s in the test, and a witness within 180 s. A lost
 heartbeat or answer adds one poll interval, 20 or 60 s.
 
-Test: `test_voter_whose_disk_fails_in_an_idle_shard_is_replaced` in `tests/replication/test_failed_disk_calls.py`.
+Test: `test_voter_whose_disk_fails_in_an_idle_shard_is_replaced` in `tests/replication/storage/test_disk_call_errors.py`.

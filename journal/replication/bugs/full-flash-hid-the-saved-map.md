@@ -23,4 +23,4 @@ also through restarts of each replica and of all.
 **What stays.** The reserve must hold the deltas that are on their way and their tiles. On a flash of a few hundred kB they can exceed it, and the replica then
 fails as before. A new leader may take up to 48 deltas before its members first reply.
 
-**Tests.** `tests/replication/test_full_flash.py`.
+**Tests.** `tests/replication/storage/test_full_flash.py`.

@@ -41,5 +41,5 @@ shard stayed on two copies for the 200 s that were observed. The follower now sa
 - Nothing is copied from a file whose header, schema or owner record is damaged.
 - `xSetSystemCall` cannot replace `fsync`. The tests fail the writes of a commit instead, or the whole `sync`.
 
-Tests: `tests/replication/test_failed_disk_calls.py`, `test_each_disk_call_may_fail` in `tests/nodes/test_tablet_storage.py`, and
-`tests/runtime/test_node_files.py`.
+Tests: `tests/replication/storage/test_disk_call_errors.py`, `test_each_disk_call_may_fail` in `tests/nodes/tablet/test_storage.py`, and
+`tests/runtime/files/test_node_files.py`.

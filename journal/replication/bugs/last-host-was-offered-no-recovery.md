@@ -16,4 +16,4 @@ We rejected offering the recovery for every shard that is sealed for long, since
 **Cost.** The recovery is also offered while the other host is only away. Approving it then leaves new deltas on one host until the
 other returns.
 
-**Test.** `tests/replication/test_last_host_recovery.py`; all six cases failed before.
+**Test.** `tests/replication/recovery/test_single_host.py`; all six cases failed before.

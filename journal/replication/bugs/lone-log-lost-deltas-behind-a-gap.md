@@ -31,7 +31,7 @@ audit then also misreports reads and bases, because the rewritten archive gives 
 only because its `max_base_age` was raised from 4 to 16. Its original form, and one with 30 deltas, now expect that failure. The missing
 bases follow only from the corrupt delta, so no further repair was tried.
 
-**Tests.** The tests of a lone log in `tests/replication/test_log_gaps.py`, and
+**Tests.** The tests of a lone log in `tests/replication/storage/test_log_gaps.py`, and
 `test_lone_survivor_with_a_corrupt_entry_restores_the_map_to_a_wiped_tablet`.
 
 [Parity](one-corrupt-entry-cost-a-tiles-later-deltas.md) now rebuilds a single corrupt entry, so all this applies only if that fails too.

@@ -30,4 +30,4 @@ were tried in the test cluster, with eight seeds each, and none was kept:
 Only the last reaches 10 s, and only since that cluster's routes have a cost of 1. A relayed path has a timeout of 9.6 s or more. The
 first two are worth measuring on a real mesh, which we did not do.
 
-**Tests.** `tests/replication/test_timing_limits.py`.
+**Tests.** `tests/replication/raft/test_known_limits.py`.

@@ -14,5 +14,5 @@ so are plans without hosts. Whether link costs alone can cause the same cycle th
 
 **Cost.** Such a shard keeps two members on one host; all three on one host still costs more than a pack. Time and bytes were not measured.
 
-**Tests.** `tests/replication/test_host_spread.py` uses the default timeouts. Five of its nine cases failed before, one with 20 member
+**Tests.** `tests/replication/sharding/test_host_spread.py` uses the default timeouts. Five of its nine cases failed before, one with 20 member
 changes in 200 s. Seeds 9 and 17 of `test_hosts.py::test_random_faults_cause_no_acknowledgement_on_one_host` pass unchanged.

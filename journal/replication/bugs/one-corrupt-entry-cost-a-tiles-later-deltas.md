@@ -26,4 +26,4 @@ usable after 55 s before and after. No message changed.
 expected failures.
 
 **Tests.** `tests/replication/test_log_parity.py`, whose recoveries of one entry all fail once the parity is deleted, and
-`tests/nodes/test_gap_view_audit.py`. The tests of the repair by peers now delete the parity, so that they still reach it.
+`tests/nodes/recovery/test_restoration_audit.py`. The tests of the repair by peers now delete the parity, so that they still reach it.

@@ -41,6 +41,6 @@ three or four replicas on three hosts, one host is therefore needed until that e
 
 In a rerun of the first case on real processes, no shard had all members on one host, and 0 of 507 acknowledged deltas were lost.
 
-`tests/replication/test_hosts.py` checks the hosts of the copies at each acknowledgement, while each host in turn is made the nearest
+`tests/replication/sharding/test_hosts.py` checks the hosts of the copies at each acknowledgement, while each host in turn is made the nearest
 and then lost, and under the consensus search's random faults. 16 of its first 44 cases failed before the fix; two of those are the
 launch limit above.

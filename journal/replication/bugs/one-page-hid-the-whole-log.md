@@ -25,4 +25,4 @@ The fix [let in another mission's log](salvage-took-another-missions-log.md), an
 A log that does not fit beside the quarantined file stays in that file, and no recovery reads it, which a test expects. Deleting the file first
 was rejected, since the only copy would then be in memory.
 
-**Tests.** `tests/replication/test_page_damage.py`, and those of damaged pages and maps in `tests/nodes/test_tablet_storage.py`.
+**Tests.** `tests/replication/test_page_damage.py`, and those of damaged pages and maps in `tests/nodes/tablet/test_storage.py`.

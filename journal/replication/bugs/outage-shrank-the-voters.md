@@ -61,7 +61,7 @@ went on without it, so that would let a single rollback fork the log. The search
 
 On real processes, all shards of the three cases above now have a leader, and acknowledged 165, 174 and 181 deltas after the outages.
 
-`tests/replication/test_reserves.py`: 22 of its first 32 fault sequences stalled before the fix. It also checks, for every state of up to
+`tests/replication/raft/test_reserves.py`: 22 of its first 32 fault sequences stalled before the fix. It also checks, for every state of up to
 six nodes, that any two quorums share a node that remembers. `tests/faults/test_lost_tablet.py` now requires progress of seeds
 910005 and 7320175, and of a wipe 0.1 s after the tablet's destruction.
 

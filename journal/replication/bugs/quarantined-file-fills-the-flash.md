@@ -29,4 +29,4 @@ boot, since only that is surely later than the lost record.
 shard has been recovered, since the file may then hold deltas that were never restored. The replica votes, but may take no log until
 the operator moves the file away. One test expects that failure.
 
-**Tests.** `tests/replication/test_disk_repair.py`, with seven damaged pages and 50 to 80% of the flash used.
+**Tests.** `tests/replication/storage/test_disk_repair.py`, with seven damaged pages and 50 to 80% of the flash used.

@@ -71,5 +71,5 @@ not its follower.
 
 ## Tests
 
-`tests/nodes/test_recovery.py`, `tests/replication/test_override.py`, `tests/replication/test_recovery_search.py` and
+`tests/nodes/recovery/test_operator_recovery.py`, `tests/replication/test_override.py`, `tests/replication/recovery/test_search.py` and
 `tests/model/test_restored_views.py`.

@@ -41,6 +41,6 @@ runs diverge at the first restoration. Of those 26, 24 were withdrawals and 2 re
 A replica that was away since before a recovery also restored its uncommitted entries, although a later leader may have refused one as
 stale. That has [its own fix](uncommitted-delta-was-restored-after-its-refusal.md).
 
-**Tests.** `tests/replication/test_withdrawal.py`, `test_refused_delta_is_not_restored` in
-`tests/nodes/test_restoration_after_recovery.py`, and for the audit `test_recovery_during_a_partition_loses_nothing`. The recovery
+**Tests.** `tests/replication/recovery/test_withdrawal.py`, `test_refused_delta_is_not_restored` in
+`tests/nodes/recovery/test_restoration.py`, and for the audit `test_recovery_during_a_partition_loses_nothing`. The recovery
 search now fails if the last epoch has both refused and applied a delta, which 5 of 24 seeds did before the fix.

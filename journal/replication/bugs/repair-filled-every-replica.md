@@ -26,10 +26,10 @@ We did not delete former members' logs: a former member's configuration may be o
 
 ## Test
 
-Both cases of `tests/replication/test_full_flash.py` failed before.
+Both cases of `tests/replication/storage/test_full_flash.py` failed before.
 
 ## A regression of this fix
 
 An independent test showed that a wiped replica was never refilled once a log exceeded a sixth of its flash, although the same disk had
 held it. The leader now caps the factor at what its own disk uses per byte of log.
-`test_replica_with_half_of_its_flash_used_is_refilled_after_a_wipe` in `tests/replication/test_disk_repair.py` failed before.
+`test_replica_with_half_of_its_flash_used_is_refilled_after_a_wipe` in `tests/replication/storage/test_disk_repair.py` failed before.

@@ -16,4 +16,4 @@ With such a file, the same script found no foreign delta, and a replica's own fi
 
 **What stays.** Damage to both pages, or a file without the second record, which a node adds at its start. Refusing those would cost a lone survivor its log.
 
-**Tests.** Those of another mission in `tests/replication/test_page_damage.py` and `tests/nodes/test_tablet_storage.py`.
+**Tests.** Those of another mission in `tests/replication/test_page_damage.py` and `tests/nodes/tablet/test_storage.py`.

@@ -35,4 +35,4 @@ The members now wait without a timeout, and [the quorum allows for both disks](.
 
 A rerun of the first case on real processes kept all 366 acknowledged deltas.
 
-In `tests/replication/test_old_disks.py`, 24 of the first 27 cases failed before. The remaining window is an expected failure there.
+In `tests/replication/raft/test_elections.py`, 24 of the first 27 cases failed before. The remaining window is an expected failure there.

@@ -26,4 +26,4 @@ of its commit is gone, the prevailing log lacks it, and it is stale there.
 
 **What stays.** The refusal is unknown if the survivor is the deposed leader itself, or lacks the versions that made the delta stale.
 
-**Tests.** The tests of uncommitted and committed deltas in `tests/replication/test_withdrawal.py`.
+**Tests.** The tests of uncommitted and committed deltas in `tests/replication/recovery/test_withdrawal.py`.

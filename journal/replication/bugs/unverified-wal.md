@@ -16,4 +16,4 @@ after a damaged one. An idle replica's data could stay in the WAL for the whole 
 **What remains.** A file that is set aside keeps its flash, so a replica that was over half full cannot open again. We kept that,
 since the earlier erasure could destroy the last copy.
 
-**Test.** The first two tests of `tests/replication/test_disk_repair.py`, which failed before.
+**Test.** The first two tests of `tests/replication/storage/test_disk_repair.py`, which failed before.

@@ -18,4 +18,4 @@ changes the digest; other damage goes unnoticed about once in 32,768 cases.
 
 It costs 2 bytes for each drone and open shard, and a scan of one writer's ids for each lookup of a new delta.
 
-Test: `test_vanished_outcome_does_not_let_a_delta_apply_twice` in `tests/replication/test_log_gaps.py`.
+Test: `test_vanished_outcome_does_not_let_a_delta_apply_twice` in `tests/replication/storage/test_log_gaps.py`.

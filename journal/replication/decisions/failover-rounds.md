@@ -105,6 +105,11 @@ marked as committed, so it is never superseded. A pending one that allows commit
 | And two copies, four other seeds: follower lost | 27 | 8.3 | 13.0 | 29.0 |
 | The same: leader lost | 12 | 14.9 | 20.3 | 23.0 |
 
+## Two floors destroyed
+
+A tower of 12 floors with 80 drones lost floors 4 and 5 at 110 s, besides its other faults (one seed, no operator, 280 s). Seven shards committed again after 18 to 68 s. One stalled: it lost three voters in the collapse
+and a fourth 4 s later. No timeout could have replaced them in between, so the witnesses' was left as it is. No acknowledged delta was lost.
+
 ## Untried
 
 | Design | Would save | Price |

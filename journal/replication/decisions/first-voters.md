@@ -95,3 +95,19 @@ One seed each, on the code of this section.
 | 50% loss, seed 3202 | Usable at 225 s, explored at 150 s; 68 MB; acknowledgement p99 51 s. Every shard had committed by 138 s, at most 22 s after its first request |
 | One channel, seed 3202, stopped at 164 s | Only 3 of the top 28 shards had committed. Under half of the configurations arrived. The whole building carried 500 hops a second, half of what 16 channels carry at the peak, and under 900 deltas were committed |
 | Floors 4 and 5 destroyed at 110 s, seed 3203, no operator, stopped at 300 s | Top shards that had not started waited for the bridge, and committed at 179 to 242 s. Three shards beside the gap had not committed again: each needs all five remaining voters, over a bridge of two scouts that loses most packets. A fourth needs the operator. Its leader died just after it had replaced three dead witnesses, which took 31 s, and before any follower knew that the change was committed |
+
+## Dead first voters stay in the first configuration
+
+`field-hardware`, seed 3401, never became usable, since one shard of floor 7 had no leader from 190 s on. The other eleven floors passed at 310 s.
+
+| Time, s | Event |
+|---|---|
+| 14, 56 | Two of its eight first voters are destroyed, while the shard is dormant |
+| 150 | Its leader proposes the first configuration. Walls leave few replicas in reach, so both dead voters keep their seats |
+| 158 | A third voter is destroyed |
+| 174, 182 | That configuration commits. The leader proposes to replace two voters |
+| 190 | The leader is destroyed. Four of the eight old voters are left, with both other copies, and only the operator's recovery can continue |
+
+Without the two dead voters, four of six would have been left. But the leader cannot tell them from live, distant ones within the 3 s that the first configuration waits:
+an early vote is no sign of life, and a scoped route does not reach the low floors. Omitting every voter that has not replied by then would omit the low witnesses too, and with them the shards' protection against the loss of the pack.
+Waiting for the failure detector's verdict would delay every upper shard's start. Neither was flown. A third way is untried: the dormant candidate asks its voters once more shortly before it lands.

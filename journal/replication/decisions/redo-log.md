@@ -63,6 +63,9 @@ Syncing only the redo log would save an fsync. It was rejected, since the newest
 
 **What stays.** Damage to the same entry in both files. A hole in the redo log together with damage to the checkpoint. A database of an earlier release has no redo log until its first start, and gives only the rows that SQLite can reach.
 
+In the first and the last, the entry's bytes are gone. In the second they are not, but only the checkpoint shows that the database is no older than the redo log's deletions. An older one may hold, at the hole's index, an entry that was
+truncated and replaced. A row whose term equals that of both neighbours in the redo log would be provably right; that rule is not built, and the row stays in the `.damaged` file.
+
 ## The owner in each row, and an upgraded database's first page
 
 A page of another node's or mission's database passed the rows' checksums. A file system can expose such a block after a power cut.
@@ -76,4 +79,4 @@ A page of another node's or mission's database passed the rows' checksums. A fil
 An upgraded database has its checkpoint on another page than a new one, so the forged first page did not lead to it. The rewrite that follows each upgrade now stores the root pages at both ends of the
 redo log, and the salvage tries them after the default ones.
 
-**Tests.** `tests/replication/test_redo_log.py`, `test_file_damage.py` and `test_disk_repair.py`.
+**Tests.** `tests/replication/storage/test_redo_log.py`, `test_file_damage.py` and `test_disk_repair.py`.

@@ -58,4 +58,23 @@ With eight voters, a stall needs three lost voters and two restarts within one r
 - **One of the two old disks is a tablet's, or from before its node was named.** Covering those is the third option above. A new epoch would suit them, since
   waiting does not.
 
+### No rule can tell these worlds apart
+
+**Every copy is old.** Compare a power cut at time t with a mission that goes on until u, and is then restored from images of time t. The replicas' disks are equal, and the deltas of
+the time between are on none of them. So no rule can keep those deltas; a scout frees them with the acknowledgement. A tablet's archive is the only remedy, where it exists.
+
+**A tablet's old disk and a replica's.** Take three replicas and a tablet, and copy the disks of replica 1 and the tablet. Cut replica 2 off.
+
+| | Then | Required |
+|---|---|---|
+| World A | 1, 3 and the tablet drop 2, and acknowledge a delta. 3 is cut off, and the two disks are restored | Wait for 3 |
+| World B | 3 is destroyed, and 1 and the tablet crash and restart. Nothing has been written | Resume |
+
+Replicas 1 and 2 and the tablet have the same disks in both, and get the same messages. In A, they elect a log without the delta, and use its version again. When 3 returns, it truncates that entry like any
+uncommitted one if it had not heard of the commit, so nothing is restored or reported.
+
+So a rule can only wait in both. Counting the tablet as a suspect is a change of one condition in `tolerates_two_old_disks`, and kept the delta in six of six variants of A. It also made 12 of the 487 tests of
+consensus and placement fail, 11 of them because a world like B then needs the operator. B has one lost disk, which the fault model allows; A has two old ones, which it does not. The rule therefore stays. A launch disk gives the same pair of
+worlds, with a first start in place of the restart.
+
 The rule hides three planted bugs of the weaker rule from the search. Their tests now switch it off.

@@ -63,6 +63,36 @@ the tablet's view, which the recovery merges.
 **The notice lingered** for two reasons. A leader learns floors only from replies, and an idle shard asks for none, so it missed that a member had flown on. It now
 asks every 8 s while it withholds. And the tablet kept the last status of a shard that had fallen silent.
 
+## A building of one floor
+
+The rule for the spread took a collapse to destroy at most half of the floors, so one floor had no such fault, and three copies on it were acknowledged. Destroying its drones then lost acknowledged deltas.
+
+| Option | Result |
+|---|---|
+| Spread the copies by horizontal distance | Not built. The `collapse` fault destroys no drone, and `destroy` with `floors` takes the whole floor, so no distance is safe. Nothing bounds the span of a real roof either |
+| Archive in spare air time, as with a radio time | p99 of 70 s, and 371 of 857 deltas unanswered at 90 s |
+| Archive with priority, and let the scouts ask | p50 10.5 s, p99 29 s |
+| The leader acknowledges unasked, once the archive has the entry | p50 10.2 s, p99 52 s: no gain, because of the bug below |
+| The same, and the tablet returns to the leader (chosen) | p50 5.9 s, p99 12 s |
+
+Those are one run each, on the small site below. **The bug** was older: a tablet kept fetching from whichever replica had last sent entries. A follower of a busy shard always has more, so its leader never learnt what was
+archived. In one trace, two of three leaders knew of no archived entry after 28 s, while the tablet had nearly all. A follower's reply now names its leader. That also applies with a radio time, where its gain is unmeasured.
+
+A tablet asks only the shards whose leaders it hears. Requests to dormant shards had backed off so far that their first deltas waited 4 s longer.
+
+`field-demo` with `building.floors = 1` and no faults, simulated for 90 s, before and after:
+
+| Site, drones, seed | Usable, s | Air until then, MB | Acknowledgements, p50, s | p99, s | Fullest drone, MiB |
+|---|---|---|---|---|---|
+| 40 x 40 m, 16, seed 1, used for tuning | 50, 45 | 0.80, 0.94 | 1.9, 5.9 | 8, 12 | 1.93, 1.94 |
+| The same, seed 2 | 50, 50 | 0.87, 1.06 | 2.4, 6.1 | 10, 17 | 1.93, 1.93 |
+| The same, seed 3 | 50, 50 | 0.96, 1.13 | 2.6, 6.5 | 10, 21 | 1.93, 1.93 |
+| 80 x 80 m, 40, seed 1, used for tuning | 90, 90 | 4.68, 5.24 | 2.8, 12.6 | 30, 43 | 1.93, 1.93 |
+
+No scout shed a sample. A hall of `field`'s size is unflown.
+
+The tablet receives every delta besides the views, which is the cost. What limits the latency is one segment of 1.5 kB per shard and round trip, about 10 entries a second. Larger segments are untried.
+
 ## Two restarted members
 
 The same fault had a second form. Two restarted members waited 15 s for the third, and then elected one of themselves, although both

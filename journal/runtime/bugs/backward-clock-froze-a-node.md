@@ -11,4 +11,4 @@ driver's clock, no longer wait for it either.
 
 **Cost.** The node keeps its earlier, fast time. At first that also [ended its mission early](corrected-clock-ended-a-hardware-node.md).
 
-**Test.** `tests/cli/test_backward_clock.py`, which failed before.
+**Test.** `tests/cli/test_driver_clock.py`, which failed before.

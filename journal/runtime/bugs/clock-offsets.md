@@ -38,10 +38,16 @@ and used marker ids again.
 the others miss only time that has passed. A replacement still trusts its clock: at second 0 its tablet would count as the launch's first. With a clock 240 s fast, all hosts were past
 240 s before, and are now within the seconds that the test has taken.
 
-**What remains.** A host with a fast clock that restarts, or replaces another, while no other answers makes the others skip forward when they meet. That
-costs mission time, as a pause of all hosts would, and it happens even after the clock is corrected, since the host's records then lie
-in the future. We kept that: letting the others stay behind could date new evidence before stored evidence. [A clock past the
+**A fast host that restarted alone** still made the others skip forward when they met, and its records kept that time for good. Letting the others stay behind could date new evidence before
+stored evidence, so the records must never be ahead in the first place. A host now stores its uptime beside the mission time, and continues from that. After a reboot, or as a replacement, it starts at its last record, unless a running
+host answers. A replacement at second 0 is harmless by now: only a disk with the planned votes counts as the launch's first. The expected failure that built a clock from records in the future became a test on real processes.
+
+**`tilemesh sortie` after a reboot** took the outage from the system clock. Too fast, and a sortie that was still on counted as ended, so two would have had open logs. Too slow, and every age was too small.
+No clock spans a reboot, so the command now refuses without `--off-for`. A tablet that resumes alone after a reboot cannot refuse, since it must come back after a power cut. It only logged a warning, and now marks the ages as unknown on its page.
+A tablet that takes its time from that one does not learn of it.
+
+[A clock past the
 mission's end](clock-past-the-end-refused.md) was fixed later. Drivers of real hardware supply their own time since launch.
 
-**Test.** `tests/runtime/test_clock_offsets.py`, with offsets of 240 s in both directions. Its cases of a wrong clock and of a sleep
+**Test.** `tests/runtime/hosts/test_clock_offsets.py`, with offsets of 240 s in both directions. Its cases of a wrong clock and of a sleep
 failed before the fix, and the case of a restart failed on the first wrong step. The two first cases pass on real processes.

@@ -10,4 +10,4 @@ the end, and later move all hosts there.
 
 **Cost.** The refusal of a finished mission can take 2 s longer.
 
-**Test.** `test_host_whose_clock_is_past_the_end_joins_a_running_mission` in `tests/runtime/test_host_and_marker_faults.py`, which failed before.
+**Test.** `test_host_whose_clock_is_past_the_end_joins_a_running_mission` in `tests/runtime/hosts/test_disk_and_clock_faults.py`, which failed before.

@@ -17,4 +17,4 @@ records of a single instant do not count as running; of two that ran to the end,
 Boots can now interleave, so the report sums counters per boot. The run is assembled in a staging directory, and `plan.json`
 moves last. Result files are replaced atomically, since a kill or a full disk truncated them.
 
-**Test.** `tests/runtime/test_collection.py` collects in every order of the sources. The three original cases pass.
+**Test.** `tests/runtime/hosts/test_collection.py` collects in every order of the sources. The three original cases pass.

@@ -13,4 +13,4 @@ A source whose tablet's telemetry is a strict prefix of another's is a backup. T
 
 **Cost.** A marker can appear twice, also if one host has deleted it. Of boots that did not overlap, the last is taken, and [gets the tiles that it lacks](collect-took-a-replacements-smaller-map.md).
 
-**Test.** `tests/cli/test_concurrent_tablets.py`.
+**Test.** `tests/cli/test_collect_conflicts.py`.

@@ -14,4 +14,4 @@ other host could receive a frame just after the first has ended.
 
 **Cost.** `collect` reads the telemetry of each candidate once more; this was not timed.
 
-**Test.** `tests/runtime/test_collection_of_muted_host.py`.
+**Test.** `tests/runtime/hosts/test_collection_conflicts.py`.

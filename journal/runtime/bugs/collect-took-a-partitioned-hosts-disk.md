@@ -15,5 +15,5 @@ ended before the read, or the other began after it.
 **Cost.** `collect` reads each node's telemetry once more; not measured. Deltas that only the other side of the partition merged
 stay in its source directory.
 
-**Tests,** which failed before: the last in `tests/runtime/test_collection_of_muted_host.py`, `tests/cli/test_collected_markers.py`, and
+**Tests,** which failed before: the last in `tests/runtime/hosts/test_collection_conflicts.py`, `tests/cli/test_collect_markers.py`, and
 `test_versions_of_two_boots_are_ordered_unless_both_run`.

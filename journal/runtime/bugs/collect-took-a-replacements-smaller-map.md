@@ -14,4 +14,4 @@
 
 **Cost.** With several tablets, each database is copied and read once more; not timed. The final map is a combination that no one tablet showed, and earlier times show only the last disk. If that is damaged or missing, nothing is added, since an older view could hide the damage; `collect` then warns.
 
-**Tests:** `test_each_tile_is_taken_from_the_tablet_with_its_newest_view` and the three after it in `tests/cli/test_concurrent_tablets.py`.
+**Tests:** `test_each_tile_is_taken_from_the_tablet_with_its_newest_view` and the three after it in `tests/cli/test_collect_conflicts.py`.

@@ -13,6 +13,6 @@ Independent tests of storage and of the connectors found the first three. Readin
 An fsync before the cache's rename would have covered only power cuts, so it was not added. The new form of the cache costs one
 compilation. A line has no checksum, so a changed digit in one is not detected, and the audit still refuses a damaged history.
 
-Tests: `test_tablet_starts_with_any_damaged_byte_of_its_schema` in `tests/nodes/test_tablet_storage.py`,
-`test_replica_starts_with_any_damaged_byte_of_its_schema` in `tests/replication/test_failed_disk_calls.py`,
-`test_damaged_machine_code_is_recompiled` in `tests/kernels/test_cache.py`, and `tests/runtime/test_line_files.py`.
+Tests: `test_tablet_starts_with_any_damaged_byte_of_its_schema` in `tests/nodes/tablet/test_storage.py`,
+`test_replica_starts_with_any_damaged_byte_of_its_schema` in `tests/replication/storage/test_disk_call_errors.py`,
+`test_damaged_machine_code_is_recompiled` in `tests/kernels/test_cache.py`, and `tests/runtime/files/test_line_files.py`.

@@ -13,4 +13,4 @@ taken its name is kept as `.damaged`, or stops the node if it belongs to another
 It costs two `stat` calls for each sync. An idle replica notices within one pass of its scrubber, and a crash before that loses the
 copy, as a wipe does.
 
-Test: `tests/runtime/test_deleted_database.py`.
+Test: `tests/runtime/files/test_database_identity.py`.

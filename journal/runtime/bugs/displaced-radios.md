@@ -13,5 +13,5 @@ dead connection for up to 2 s.
 
 **Cost.** Such a host's radios come on up to 2 s later.
 
-**Test.** `test_replaced_host_that_returns_for_a_moment_does_not_silence_its_replacement` in `tests/runtime/test_host_restarts.py`,
+**Test.** `test_replaced_host_that_returns_for_a_moment_does_not_silence_its_replacement` in `tests/runtime/hosts/test_host_restarts.py`,
 whose first form failed before. In the first case, the replacement now has 83 acknowledgements after the fault, against none.

@@ -23,6 +23,6 @@ no-loss check. I first suspected the rounding of the bounds, but the exact ones 
 The first release stored no flights, and only a copy of its planner could reproduce them. Such a run is now refused by the size of
 its reference, and keeps its report.
 
-**Tests.** `tests/runtime/test_earlier_plans.py`, `tests/compatibility/test_released_mesh_run.py` and `test_swarm_maps_a_recording`.
+**Tests.** `tests/runtime/hosts/test_plan_migration.py`, `tests/compatibility/test_released_mesh_run.py` and `test_swarm_maps_a_recording`.
 
 A bag whose earlier run followed tf up to `earth` is scored again by trying each root frame as `world_frame` (`test_run_of_a_release_that_followed_other_transforms_is_scored_again`).

@@ -32,10 +32,10 @@ Replica databases have format 5, and the tablet's format 3. The copy has already
 nothing here can undo. Histories and flights are stamped by directory: one line file that is copied by hand into another mission's
 directory is not detected.
 
-Test: `tests/runtime/test_node_files.py`, through both `node` and the hardware API.
+Test: `tests/runtime/files/test_node_files.py`, through both `node` and the hardware API.
 
 ## A regression of this fix
 
 An independent test emptied `telemetry/` in flight, as an operator might on a full disk. That took the stamp too, and every command
 then refused the directory. A stamp in any of the host's directories now suffices.
-`test_plan_is_read_after_the_telemetry_directory_was_emptied` in `tests/replication/test_disk_repair.py` failed before.
+`test_plan_is_read_after_the_telemetry_directory_was_emptied` in `tests/replication/storage/test_disk_repair.py` failed before.

@@ -9,4 +9,4 @@
 **Cost.** A host with a slow clock that crashes within 2 s of a start or a long pause resumes from the earlier time, until it hears another.
 A file with a single record is still believed.
 
-**Test.** `test_flipped_digit_in_a_telemetry_time_skips_no_mission_time` in `tests/runtime/test_line_files.py`, which failed before.
+**Test.** `test_flipped_digit_in_a_telemetry_time_skips_no_mission_time` in `tests/runtime/files/test_line_files.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_flipped_bit_in_the_last_telemetry_line_blocks_no_start` in `tests/runtime/test_line_files.py`, which failed before.
+**Test.** `test_flipped_bit_in_the_last_telemetry_line_blocks_no_start` in `tests/runtime/files/test_line_files.py`, which failed before.

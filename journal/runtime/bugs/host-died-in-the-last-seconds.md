@@ -9,5 +9,5 @@ that had announced another, has died. A shorter timeout would only have narrowed
 
 **Cost.** 18 bytes for each telemetry record.
 
-**Test.** `test_host_that_died_in_the_last_seconds_is_named` in `tests/runtime/test_collection.py` removes the last one or two records
+**Test.** `test_host_that_died_in_the_last_seconds_is_named` in `tests/runtime/hosts/test_collection.py` removes the last one or two records
 of a real node. Both cases failed before.

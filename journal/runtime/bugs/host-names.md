@@ -13,5 +13,5 @@ unreachable host.
 
 **Cost.** A misspelt name of another host is now a warning, not an error.
 
-**Test.** `test_host_whose_name_resolves_only_later_and_then_changes_is_joined` in `tests/runtime/test_host_restarts.py`, which failed
+**Test.** `test_host_whose_name_resolves_only_later_and_then_changes_is_joined` in `tests/runtime/hosts/test_host_restarts.py`, which failed
 before. In the first case, the tablet now gets 202 views.

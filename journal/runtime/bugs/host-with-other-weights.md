@@ -10,4 +10,4 @@ A replica decides `WRONG_MODEL` when it applies an entry, from its own weights, 
 Sending the hash in replication messages would cost air time, and leave such a host's scouts running in vain. The plans of earlier
 releases have no hash, and are not checked.
 
-Test: `test_installation_with_other_weights_is_refused` in `tests/runtime/test_node_files.py`.
+Test: `test_installation_with_other_weights_is_refused` in `tests/runtime/files/test_node_files.py`.

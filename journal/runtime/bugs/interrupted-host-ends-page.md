@@ -12,4 +12,4 @@ accepts a later status of a running mission.
 
 **Cost.** None.
 
-**Test.** `test_interrupted_host_announces_no_end_of_the_mission` in `tests/runtime/test_host_restarts.py`, which failed before.
+**Test.** `test_interrupted_host_announces_no_end_of_the_mission` in `tests/runtime/hosts/test_host_restarts.py`, which failed before.

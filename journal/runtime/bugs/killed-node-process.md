@@ -11,4 +11,4 @@ in the fault draws, which must be equal on all hosts. The run still is no valid 
 
 **Cost.** None.
 
-**Test.** `test_killed_node_is_started_again` in `tests/runtime/test_host_restarts.py`, which failed before.
+**Test.** `test_killed_node_is_started_again` in `tests/runtime/hosts/test_host_restarts.py`, which failed before.

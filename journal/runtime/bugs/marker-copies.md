@@ -21,7 +21,7 @@ makes no progress for 20 s. A holder answers only after its sync, and repeats it
 expect, the tablet reads that holder's records. `status` lists the markers that no replica has confirmed in the last 20 s, and
 a replica on the tablet's own host does not count if there is another host.
 
-An independent test of this fix found two gaps, both now in `tests/runtime/test_host_and_marker_faults.py`. A wiped holder announced
+An independent test of this fix found two gaps, both now in `tests/runtime/hosts/test_disk_and_clock_faults.py`. A wiped holder announced
 nothing and was never asked, so three replacements 35 s apart lost a victim; the tablet now asks a holder that is silent for 10 s. And a
 wiped tablet confirmed the deletion of a marker that then returned; an unknown id from before the restart now gets 503. At first
 a deleted marker's id got that too, which a second test found.
@@ -32,5 +32,5 @@ is charged to its chip. The replica database has a new table, and annotations ha
 **What remains.** A marker that is saved out of reach and then wiped had no copy, which the page showed. An edit to a rolled-back
 marker, before its newer record has returned, wins as the later edit.
 
-**Test.** `tests/viewer/test_marker_copies.py`: a wipe and a rollback with edits and deletions, holders lost one by one, an outage, and
+**Test.** `tests/viewer/markers/test_copies.py`: a wipe and a rollback with edits and deletions, holders lost one by one, an outage, and
 the live server. It needs the new classes, so it could not run before the fix. With the tablet's requests switched off, it fails.

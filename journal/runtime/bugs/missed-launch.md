@@ -11,5 +11,5 @@ end make its record invalid, and `hardware.run_node` raises in that case.
 
 **Cost.** None with a complete cache, apart from building the air twice.
 
-**Test.** `test_host_whose_preparation_outlasts_the_mission_is_invalid` in `tests/runtime/test_host_restarts.py`, and
+**Test.** `test_host_whose_preparation_outlasts_the_mission_is_invalid` in `tests/runtime/hosts/test_host_restarts.py`, and
 `test_node_that_starts_after_the_end_is_refused` in `tests/cli/test_driver_readings.py`. Both failed before.

@@ -12,5 +12,5 @@ from its seed.
 
 **Cost.** A restart no longer revokes a leaked token. A hardware driver must pass `directory` to `create_endpoint`.
 
-**Test.** `test_address_of_a_planned_missions_page_outlasts_a_restart` in `tests/runtime/test_host_restarts.py`. It uses the new
+**Test.** `test_address_of_a_planned_missions_page_outlasts_a_restart` in `tests/runtime/hosts/test_host_restarts.py`. It uses the new
 parameter, so only the first case, on real processes, shows the old behaviour.

@@ -11,4 +11,4 @@ had been destroyed by then, so they never wrote another record. The tests' power
 
 **Cost.** One fsync per node in 2 s, and none in `run` or `simulate`.
 
-**Test.** `test_telemetry_of_a_planned_host_survives_a_power_cut` in `tests/runtime/test_node_process.py`.
+**Test.** `test_telemetry_of_a_planned_host_survives_a_power_cut` in `tests/runtime/hosts/test_node_process.py`.

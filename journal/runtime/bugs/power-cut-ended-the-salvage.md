@@ -15,6 +15,6 @@ the owner with the records, so it happens once. The same script then lost none, 
 **What stays, by reading.** The tablet has such a window for its stored views, which it then needs from the swarm.
 
 **A twin.** A cut between the renames of a database and its WAL lost the commits that only the WAL held. The WAL now gets its new name as a hard link first, which FAT cannot do.
-`tests/runtime/test_quarantine.py` failed before; it was not shown on real processes.
+`tests/runtime/files/test_quarantine.py` failed before; it was not shown on real processes.
 
 **Tests.** `test_salvage_is_repeated_after_a_power_cut` and `test_completed_salvage_is_not_repeated` in `tests/replication/test_page_damage.py`.

@@ -10,4 +10,4 @@ for damage, and `collect` copied the protection.
 suggested, misses a backup with a WAL and no `-shm`, where it would hide the last commits. That case uses the `unix-none` VFS
 and exclusive locking, which keeps the index in memory. `collect` makes its copies writable.
 
-**Test.** `tests/runtime/test_read_only_media.py`, of which two cases of three failed before. Both original cases pass.
+**Test.** `tests/runtime/files/test_read_only_media.py`, of which two cases of three failed before. Both original cases pass.

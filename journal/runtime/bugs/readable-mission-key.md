@@ -12,4 +12,4 @@ has one.
 
 **Cost.** None.
 
-**Test.** `test_only_the_owner_can_read_a_file_with_the_mission_key` in `tests/runtime/test_deployment.py`, which failed before.
+**Test.** `test_only_the_owner_can_read_a_file_with_the_mission_key` in `tests/runtime/hosts/test_deployment.py`, which failed before.

@@ -10,4 +10,4 @@
 
 **Cost.** A mission that is abandoned leaves its snapshots in the directory.
 
-**Test.** `test_restart_of_the_host_does_not_turn_a_rollback_into_a_wipe` in `tests/runtime/test_host_restarts.py`, which failed before.
+**Test.** `test_restart_of_the_host_does_not_turn_a_rollback_into_a_wipe` in `tests/runtime/hosts/test_host_restarts.py`, which failed before.

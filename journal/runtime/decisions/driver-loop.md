@@ -44,5 +44,5 @@ A driver that was written in a trial for the last release, with plain UDP and it
 
 - The host dropped broadcasts with its own id, as echoes. The bench's radio injects the planned launch's beacon under that id, so released drivers flew alone. Echoes are now dropped by their source port, in the UDP link.
 - The loop fixes its time for a cycle, and the hardware's devices at first stayed live. On a starved host, a scout with exact poses became unverified in its first seconds, and then flew by a wrong
-  correction of 26 m. A position from after a stall, beside the time from before it, is the likely cause; that run could not be repeated. The devices are now read once, just before the clock.
+  correction of 26 m. The devices are now read once, just before the clock. That alone [did not fix it](../../localization/bugs/flown-steps-taken-for-jumps.md#stalls-of-the-host).
 - The test of the released driver fails on a starved host, and now the cause is known: a driver whose process needs over 5 s past the launch to start counts as restarted, and its scout cannot verify its pose in the 40 s that remain.

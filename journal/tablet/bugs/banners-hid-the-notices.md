@@ -8,4 +8,4 @@
 
 **Cost.** A smaller map while both banners show.
 
-**Test.** `test_two_banners_leave_room_for_a_notice_on_a_phone` in `tests/viewer/test_outdated_answers_page.py`, which failed before.
+**Test.** `test_two_banners_leave_room_for_a_notice_on_a_phone` in `tests/viewer/page/test_outdated_answers.py`, which failed before.

@@ -10,6 +10,6 @@
 
 **Cost.** Those columns are hatched until the tablet has caught up.
 
-**Test.** `test_cached_plan_does_not_stand_for_a_lost_newer_version` in `tests/viewer/test_rollback_page.py`.
+**Test.** `test_cached_plan_does_not_stand_for_a_lost_newer_version` in `tests/viewer/page/test_tablet_rollback.py`.
 
 The same test found that a reload left the selected deck, and that Inspect omitted a marker's "above". Both are fixed.

@@ -17,5 +17,5 @@ three floors gains no deck. A level platform of 10 m² that falls now gets a pla
 **Open.** A deck that falls under 20 m² without an announced change is no longer listed. Two of the three decks were unlisted for about 2 s, until the
 status had the change. The page reloads its plan then, by the status's `changed_cell_count`. An export does not delete the files of an earlier one.
 
-**Tests** in `tests/viewer/test_deck_plans.py`: `test_deck_keeps_its_plan_after_a_collapse`, `test_page_stays_on_a_deck_that_is_not_on_the_map` and
+**Tests** in `tests/viewer/navigation/test_decks.py`: `test_deck_keeps_its_plan_after_a_collapse`, `test_page_stays_on_a_deck_that_is_not_on_the_map` and
 `test_page_shows_a_change_on_its_deck`.

@@ -10,4 +10,4 @@
 
 **Cost.** It opens each replica's database once more.
 
-**Test.** `test_collection_restores_what_a_backup_of_the_tablet_lacks` in `tests/viewer/test_marker_copies.py`.
+**Test.** `test_collection_restores_what_a_backup_of_the_tablet_lacks` in `tests/viewer/markers/test_copies.py`.

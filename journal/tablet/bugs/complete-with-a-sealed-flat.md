@@ -40,5 +40,5 @@ The map of each false case equals that of a sealed flat. No floor of a generated
 
 **Open.** A wing that is sealed on every storey looks like the outdoors.
 
-**Tests.** `test_sealed_wing_in_line_with_the_rooms_of_another_storey_is_unexplored` and the two after it. In `tests/viewer/test_map_limits.py`,
+**Tests.** `test_sealed_wing_in_line_with_the_rooms_of_another_storey_is_unexplored` and the two after it. In `tests/viewer/navigation/test_known_limits.py`,
 `test_floor_is_not_complete_with_a_sealed_flat_inside_its_outer_walls` passes, and the last two tests are expected failures.

@@ -13,4 +13,4 @@
 
 **Fix.** The status has `restarted_s` and `is_roster_complete`, and every statement about silence names its start.
 
-**Tests.** `tests/viewer/test_restart_page.py` and `tests/viewer/test_observation.py`.
+**Tests.** `tests/viewer/page/test_tablet_restart.py` and `tests/viewer/freshness/test_observation_times.py`.

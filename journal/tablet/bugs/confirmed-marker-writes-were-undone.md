@@ -27,7 +27,7 @@ machine, but takes a busy machine for a pause.
 **What remains.** A replaced host that was only cut off, or whose virtual machine was paused, can serve its old map until it has contact. Its edits are kept.
 The suspend of a system was not tested.
 
-**Tests.** `tests/viewer/test_concurrent_disks.py`, and `test_long_pause_begins_a_resync_since_another_host_may_have_served` in `tests/viewer/test_restart_timing.py`.
+**Tests.** `tests/viewer/test_concurrent_disks.py`, and `test_long_pause_begins_a_resync_since_another_host_may_have_served` in `tests/viewer/restart/test_resync.py`.
 
 ## The id of a retry
 

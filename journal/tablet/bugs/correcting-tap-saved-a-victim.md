@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_second_tap_corrects_a_move` in `tests/viewer/test_marker_page.py`, which failed before.
+**Test.** `test_second_tap_corrects_a_move` in `tests/viewer/page/test_markers.py`, which failed before.

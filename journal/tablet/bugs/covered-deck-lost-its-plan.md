@@ -12,5 +12,5 @@ A ROS export removes the maps of its own name for decks that it lacks, and says 
 
 **Cost.** A platform under 20 m² gets a plan after it partly falls. A deck that is covered without any announced hole still loses its plan, but not its markers' "above".
 
-**Tests.** In `tests/viewer/test_deck_plans.py`: `test_deck_keeps_its_plan_when_debris_covers_most_of_what_stands`, `test_marker_on_a_deck_without_a_plan_is_above` and
+**Tests.** In `tests/viewer/navigation/test_decks.py`: `test_deck_keeps_its_plan_when_debris_covers_most_of_what_stands`, `test_marker_on_a_deck_without_a_plan_is_above` and
 `test_export_removes_the_map_of_a_deck_that_it_lacks`.

@@ -11,4 +11,4 @@ the planner moves it out of the ground's cell unless a surface lies above it the
 
 **Result and cost.** All three voids are yellow and have a route. A plan probes each pixel once more.
 
-**Tests:** the voids in `tests/viewer/test_low_obstacles.py`.
+**Tests:** the voids in `tests/viewer/navigation/test_low_obstacles.py`.

@@ -40,4 +40,4 @@ was not kept. The rest is the reports' delay. On `field-demo` seed 41, the stale
 
 A collapse that no scout has seen leaves its tiles current, with a growing age. No node has evidence of it.
 
-**Tests.** Those of backlogs, lost views, first statuses, restarts and retractions in `tests/viewer/test_missing_evidence.py`.
+**Tests.** Those of backlogs, lost views, first statuses, restarts and retractions in `tests/viewer/freshness/test_node_faults.py`.

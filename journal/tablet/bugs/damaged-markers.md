@@ -18,4 +18,4 @@ makes SQLite refuse every write.
 **Cost.** Every read checks the file's structure. The warning stays until the `.damaged` file is moved away, since nothing can show
 that every marker had a copy.
 
-**Test.** `tests/viewer/test_annotation_file.py` flips seeded bits, and requires that no marker changes and none vanishes silently.
+**Test.** `tests/viewer/markers/test_annotation_file.py` flips seeded bits, and requires that no marker changes and none vanishes silently.

@@ -12,4 +12,4 @@ that its stairs reach, and the areas of all plans were added.
 
 **Result and cost.** The second deck has a plan, and the hall reports 189 m². Ten other buildings keep their decks. A floor with decks computes each deck's plan once more.
 
-**Tests:** `test_deck_slightly_above_another_is_on_a_plan` and `test_ground_on_the_plan_of_a_half_level_is_counted_once` in `tests/viewer/test_deck_plans.py`.
+**Tests:** `test_deck_slightly_above_another_is_on_a_plan` and `test_ground_on_the_plan_of_a_half_level_is_counted_once` in `tests/viewer/navigation/test_decks.py`.

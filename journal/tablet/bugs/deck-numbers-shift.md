@@ -9,4 +9,4 @@
 **Fix.** Sheets and files are named by the deck's height above its floor: "deck at +2.9 m" and `map_deck_290cm.pgm`. Numbers in the order of discovery would need a stored
 history, which a tablet with a new disk lacks. A deck's level is a median, so its name can still change while it is mapped, but a name never passes to a deck at another height.
 
-**Test.** `tests/viewer/test_deck_plans.py`.
+**Test.** `tests/viewer/navigation/test_decks.py`.

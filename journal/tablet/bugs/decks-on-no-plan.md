@@ -31,4 +31,4 @@ Complete only with those of its decks that have a ceiling, since a roof that sco
 Flown halls with a mezzanine at about 3 m or a half level at 1.8 m get one deck each, within 0.1 m of its true level. One `field-demo` map and
 two buildings of two storeys get none, and the plans of `field-demo` keep their pixel counts. It costs one more tap to see a half level, and a deck has no photograph.
 
-**Tests:** `tests/world/test_decks.py`, `tests/viewer/test_deck_plans.py`, and the roof decks in `tests/viewer/test_readiness.py`.
+**Tests:** `tests/world/test_decks.py`, `tests/viewer/navigation/test_decks.py`, and the roof decks in `tests/viewer/test_readiness.py`.

@@ -12,4 +12,4 @@ A second version took the tiles within the region's box. Boxes overlap, so a tes
 
 **Cost.** A healed region whose tiles are all stale for another reason goes on waiting.
 
-**Test.** `test_unlisted_region_is_not_called_healed_before_a_tile_is_current` in `tests/viewer/test_outdated_answers_page.py`.
+**Test.** `test_unlisted_region_is_not_called_healed_before_a_tile_is_current` in `tests/viewer/page/test_outdated_answers.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** A collapse that is dismissed while scouts are still mapping it returns more often.
 
-**Test.** `test_growth_of_a_dismissed_change_is_announced` in `tests/viewer/test_outdated_answers_page.py`, which failed before.
+**Test.** `test_growth_of_a_dismissed_change_is_announced` in `tests/viewer/page/test_outdated_answers.py`, which failed before.

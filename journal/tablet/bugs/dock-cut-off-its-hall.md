@@ -15,4 +15,4 @@ end on a sunken deck of the next floor. A hall with a mezzanine of 2.3 m or more
 
 **Cost.** The plan below a split level depends on all tiles above it; the time was not measured.
 
-The two tests named `*_is_independent_of_a_split_level` in `tests/viewer/test_split_levels_and_rails.py` show it.
+The two tests named `*_is_independent_of_a_split_level` in `tests/viewer/navigation/test_split_levels.py` show it.

@@ -6,4 +6,4 @@
 
 **Fix.** The answer is 503, with the cause in `detail`. It cost nothing.
 
-**Test.** `test_download_on_a_full_disk_names_the_cause` in `tests/viewer/test_export_limits.py`.
+**Test.** `test_download_on_a_full_disk_names_the_cause` in `tests/viewer/exports/test_limits.py`.

@@ -11,4 +11,4 @@ made it a note, "nobody found", and replaced the draft. A second Save erased the
 
 **Cost.** One more request. When the copied edit returns, it [stays as a second marker](concurrent-marker-edits.md), since that disk had not seen it.
 
-**Test.** `test_draft_keeps_its_content_after_a_conflict_with_an_older_revision` in `tests/viewer/test_marker_page.py`.
+**Test.** `test_draft_keeps_its_content_after_a_conflict_with_an_older_revision` in `tests/viewer/page/test_markers.py`.

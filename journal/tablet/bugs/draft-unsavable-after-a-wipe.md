@@ -9,4 +9,4 @@ copy, that lasts for ever, and the page only retried.
 
 **Cost.** If a holder returns later, there are two markers.
 
-**Test.** `test_edit_of_a_marker_that_a_wipe_has_taken_can_be_saved_as_new` in `tests/viewer/test_outdated_answers_page.py`, which failed before.
+**Test.** `test_edit_of_a_marker_that_a_wipe_has_taken_can_be_saved_as_new` in `tests/viewer/page/test_outdated_answers.py`, which failed before.

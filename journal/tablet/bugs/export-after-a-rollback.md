@@ -12,4 +12,4 @@ as unknown, so it does not stop an export: a refusal would leave no printed plan
 
 **Cost.** One more request before each live export.
 
-**Tests.** Those of exports and measurements in `tests/viewer/test_rollback_page.py`, which failed before.
+**Tests.** Those of exports and measurements in `tests/viewer/page/test_tablet_rollback.py`, which failed before.

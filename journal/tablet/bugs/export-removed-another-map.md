@@ -10,4 +10,4 @@
 
 **Cost.** One more key. No release has written a deck's map without it.
 
-**Test.** `test_export_keeps_other_maps_that_are_named_like_decks` in `tests/viewer/test_deck_plans.py`.
+**Test.** `test_export_keeps_other_maps_that_are_named_like_decks` in `tests/viewer/navigation/test_decks.py`.

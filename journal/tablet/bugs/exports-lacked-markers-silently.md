@@ -10,7 +10,7 @@
 
 **Cost.** None. Both keys are absent otherwise.
 
-**Tests.** `test_tablet_without_a_page_stores_the_fetched_markers` and `test_export_says_what_it_may_lack` in `tests/viewer/test_unverified_restart.py`.
+**Tests.** `test_tablet_without_a_page_stores_the_fetched_markers` and `test_export_says_what_it_may_lack` in `tests/viewer/restart/test_unconfirmed_versions.py`.
 
 The same test saved a marker at a height of 1e39 m, which put `Infinity` into a GLB. Its coordinates now have the bounds of all others
 (`test_height_that_no_export_can_hold_is_refused`).
@@ -28,4 +28,4 @@ The same test saved a marker at a height of 1e39 m, which put `Infinity` into a 
 | A stored marker with z = 1e39 put `Infinity` into a GLB | Single precision | The pin is clamped to the map |
 
 `--at-s` still lists later markers, on purpose: they have no history, and a hazard must not vanish from a sheet. The exit code stays 0, since the
-file is the best map there is. The tests are in `tests/viewer/test_export_gaps.py`.
+file is the best map there is. The tests are in `tests/viewer/exports/test_disclosures.py`.

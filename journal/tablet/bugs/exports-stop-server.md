@@ -12,4 +12,4 @@ An exported file is now also synced before it replaces the old one.
 
 **Cost.** Larger exports need `tilemesh export`.
 
-**Test.** The first three tests of `tests/viewer/test_export_limits.py`.
+**Test.** The first three tests of `tests/viewer/exports/test_limits.py`.

@@ -15,7 +15,7 @@ during a rollback or without a newer version, also through a reload. The API, th
 from the observation times in a tile's state would fix that, and was not tried.
 
 **Tests.** `test_hole_of_one_square_metre_in_stable_surface_is_a_change` in `tests/viewer/test_changes.py`, and
-`test_change_stays_if_the_tablet_forgets_it_and_goes_if_the_map_closes_it` in `tests/viewer/test_warning_page.py`.
+`test_change_stays_if_the_tablet_forgets_it_and_goes_if_the_map_closes_it` in `tests/viewer/page/test_warnings.py`.
 
 ## Single cells, and a second collapse
 
@@ -43,4 +43,22 @@ The collapse of `demo` seed 31 gives two areas of about 4.5 m², under two of it
 removed none of the five false areas in the first 208 s of `field-demo` seed 27, and would hide a slab that has dropped by that much. It was not kept.
 
 **Tests.** The last two of `tests/viewer/test_changes.py`, `test_new_debris_is_a_change` there, and `test_changes_outlast_the_tablets_disk`
-in `tests/viewer/test_missing_evidence.py`.
+in `tests/viewer/freshness/test_node_faults.py`.
+
+## The border of the tablet's search
+
+`incident-demo` scored 2.25 m² of false change in its first sortie: one cell and its rim. The underside of an intact slab had been free for 8 s. The tablet node searches the 27 tiles around a changed one,
+and that cell lay in the top layer of those, so the slab's upper face was missing, and it passed for a hole. The page, which searches the whole grid, applies its rules again to such cells.
+An area now counts only if it reaches the central tile. Replaying that run's views gives no false change. An earlier run's 6.75 m² is exactly three such cells, but its views were not kept.
+
+A later run showed the same at the grid's own border: a cell of the ground was free for 31 s, and the space below the grid counted as free too. It now counts as unknown.
+Why a scout frees a single cell of an intact slab for a while is not traced.
+
+On four seeds that no rule was tuned on (11, 31, 41 and 42), a second sortie after the collapse had a `change_recall` of 0.99 to 1.0, and 0 to 1 m² of false change. The last two ran with this fix.
+
+**Test.** `test_backup_takes_no_face_at_the_border_of_its_search_for_a_hole` in `tests/viewer/test_changes.py`.
+
+## The first list after a restart
+
+The page derives changes from every stored view, and a tablet restarts for each sortie. After ten sorties of `incident-demo`, with 14,500 views, the first `GET /api/changes` took 63 s on a loaded host.
+Most of that decoded textures, which no rule reads. Decoding only the geometry takes 26 s. It still grows with the incident. Untried: storing each tile's history at the end of a sortie.

@@ -11,4 +11,4 @@ more walkable pixels over a drop than before.
 **A long route that is right.** On `field-demo` seed 41 a route to floor 2 takes 76 m, and 49 m without penalties. The short one has three
 points within 0.375 m of a true drop, and the long one none.
 
-**Test:** `test_slab_just_above_mapped_ground_has_no_shaft` in `tests/viewer/test_drops.py`.
+**Test:** `test_slab_just_above_mapped_ground_has_no_shaft` in `tests/viewer/navigation/test_drops.py`.

@@ -11,4 +11,4 @@ by height alone would split a noisy deck between two floors. A floor's GLB also 
 
 **Cost.** A floor's export decodes the adjacent layers of tiles too.
 
-**Test.** The last two tests of `tests/viewer/test_export_limits.py`, which failed before.
+**Test.** The last two tests of `tests/viewer/exports/test_limits.py`, which failed before.

@@ -10,4 +10,4 @@
 
 **Cost.** The roof of a lower wing stays in its floor's file if scouts have mapped it from above.
 
-**Test.** `test_glb_of_a_floor_keeps_its_stairs_and_mezzanine_but_no_ceiling` in `tests/viewer/test_deck_plans.py`.
+**Test.** `test_glb_of_a_floor_keeps_its_stairs_and_mezzanine_but_no_ceiling` in `tests/viewer/navigation/test_decks.py`.

@@ -24,4 +24,4 @@ appeared in four `field-demo` missions with exact poses.
 has stated cannot be withdrawn.
 
 **Tests.** `test_radii_and_ages_outlast_the_scouts_and_the_tablets_disk` and
-`test_backlog_keeps_its_tiles_untrusted_and_does_not_look_fresh` in `tests/viewer/test_missing_evidence.py`.
+`test_backlog_keeps_its_tiles_untrusted_and_does_not_look_fresh` in `tests/viewer/freshness/test_node_faults.py`.

@@ -29,4 +29,4 @@ The map is frozen while the disk is full, and the scouts and the tablet of that 
 that were superseded meanwhile.
 
 Tests: `test_swarm_outlasts_a_full_host_disk` and `test_tablet_that_cannot_open_its_disk_starts_once_it_can` in
-`tests/nodes/test_tablet_storage.py`, `tests/runtime/test_line_files.py`, `tests/viewer/test_full_disk_start.py` and `tests/viewer/test_storage_banner.py`.
+`tests/nodes/tablet/test_storage.py`, `tests/runtime/files/test_line_files.py`, `tests/viewer/restart/test_full_disk.py` and `tests/viewer/page/test_storage_banner.py`.

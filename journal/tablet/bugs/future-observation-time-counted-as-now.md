@@ -13,5 +13,5 @@ In the first case the floor now keeps its age warning, but 8 of 22 tiles still l
 holders, and subtracts it from every view's time, also from those that arrived before the record. That overstates the ages of the other
 scouts' tiles by the lead, and costs nothing with right clocks. A lead stays unknown if all its evidence arrives later than the lead is long.
 
-**Test:** `test_lead_of_a_fast_clock_outlasts_a_wipe`, and `test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe` in `tests/viewer/test_trust_gaps.py`. Its case with
+**Test:** `test_lead_of_a_fast_clock_outlasts_a_wipe`, and `test_evidence_from_a_fast_clock_does_not_look_fresh_after_a_wipe` in `tests/viewer/freshness/test_warnings.py`. Its case with
 25 s, in which the clock is fast only after the wipe, is an expected failure.

@@ -9,6 +9,6 @@ were open. Before [rails were continued](routes-crossed-gaps-in-a-rail.md), the 
 
 **Why it is open.** No fix was tried. Opening every such gap would again lead routes through true rails.
 
-**Test.** `test_gate_whose_posts_are_not_mapped_stays_open` in `tests/viewer/test_split_levels_and_rails.py`, an expected failure.
+**Test.** `test_gate_whose_posts_are_not_mapped_stays_open` in `tests/viewer/navigation/test_split_levels.py`, an expected failure.
 
 **Fixed** by [verified floor](../../model/decisions/verified-floor.md), since no rail is extended any more. The test is an ordinary one.

@@ -12,7 +12,7 @@ if holes on its plan cover half the area.
 
 **Cost.** The list of changes may compute the next floor's plan, and a floor's export its decks.
 
-**Tests.** `test_marker_is_on_each_plan_that_shows_its_surface` and `test_collapse_is_of_the_floor_whose_plan_shows_it` in `tests/viewer/test_deck_plans.py`.
+**Tests.** `test_marker_is_on_each_plan_that_shows_its_surface` and `test_collapse_is_of_the_floor_whose_plan_shows_it` in `tests/viewer/navigation/test_decks.py`.
 
 ## The fix took a deck's collapse off the deck's own sheet
 

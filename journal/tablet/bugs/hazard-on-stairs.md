@@ -9,5 +9,5 @@ Covering the whole storey would name hazards through a sound slab, which a test 
 
 **Cost.** Rubble in the storey below counts as stairs. In the mission that showed the bug, the route now takes another way.
 
-**Test:** `test_hazard_covers_the_stairs_below_its_floor` in `tests/viewer/test_routing.py`. An older test had required
+**Test:** `test_hazard_covers_the_stairs_below_its_floor` in `tests/viewer/navigation/test_routing.py`. An older test had required
 the wrong answer for a marker over the lower flight; its marker now stands over the slab.

@@ -24,4 +24,4 @@ A grid that ends exactly at the floor's level has no room for the slab's edge, a
 0.1 m above the floor lowered such pixels from 37 to 5 on 26 final maps. But of 48 true holes it left 45 red instead of 47, and 39 instead of 43 at 22 s, so it was
 not kept. `test_unseen_floor_with_stray_upright_patches_is_not_red` is an expected failure.
 
-**Test.** `test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red` in `tests/viewer/test_drops.py`.
+**Test.** `test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red` in `tests/viewer/navigation/test_drops.py`.

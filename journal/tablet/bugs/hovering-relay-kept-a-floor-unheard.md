@@ -8,4 +8,4 @@
 **Fix.** It stops flagging once it has stayed within 5 m, on one floor, for a silence timeout. Flagging only after a change of
 floor would also have trusted a relay that is flying towards the stairs. A relay that keeps circling more widely still flags.
 
-**Test:** `test_floor_behind_a_hovering_relay_is_heard` in `tests/viewer/test_trust_gaps.py`.
+**Test:** `test_floor_behind_a_hovering_relay_is_heard` in `tests/viewer/freshness/test_warnings.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** Such a replica queries its page counts for each position report.
 
-**Test.** `tests/viewer/test_idle_full_disks.py`, which failed before.
+**Test.** `tests/viewer/freshness/test_impaired_replicas.py`, which failed before.

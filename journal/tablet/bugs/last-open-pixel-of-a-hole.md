@@ -25,6 +25,6 @@ Only the last was built. The one wholly covered hole had been written from 5 m a
 A hole in 40 later buildings had one open pixel, and the slab's underside in the next. 22 routes passed it without a warning. One neighbour
 that was not seen from above now suffices, which leaves none, and adds two false warnings to 4,496 routes.
 
-**Tests:** `tests/viewer/test_drops.py`, which keeps the expected failure, and `test_route_over_an_unseen_tread_is_refused_or_flagged`.
+**Tests:** `tests/viewer/navigation/test_drops.py`, which keeps the expected failure, and `test_route_over_an_unseen_tread_is_refused_or_flagged`.
 
 **Superseded** by [verified floor](../../model/decisions/verified-floor.md). `may_hide_hole` is deleted, and such a route is unverified there.

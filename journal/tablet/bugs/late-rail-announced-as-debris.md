@@ -10,4 +10,4 @@ along a bar near the border between them, which makes a core of 2 x 2.
 
 **Open.** No fix was tried. In cells, such a rail equals a beam that has fallen across a passage, which must be announced. The obstacle itself is real.
 
-**Test.** `test_rail_between_two_columns_that_is_found_late_is_no_change` in `tests/viewer/test_tall_debris.py`, an expected failure.
+**Test.** `test_rail_between_two_columns_that_is_found_late_is_no_change` in `tests/viewer/navigation/test_debris.py`, an expected failure.

@@ -10,4 +10,4 @@ connect, since noisy normals leave single upright patches on bare floor.
 **Result and cost.** No row is white or free in a simulated flight; a real-time one kept 4 rows of the wall of 0.55 m. In 48 buildings the
 ROS rule costs 0.1% of the free pixels.
 
-**Test:** `test_partition_between_probe_lines_is_an_obstacle` in `tests/viewer/test_low_obstacles.py`.
+**Test:** `test_partition_between_probe_lines_is_an_obstacle` in `tests/viewer/navigation/test_low_obstacles.py`.

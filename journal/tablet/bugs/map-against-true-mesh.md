@@ -5,7 +5,7 @@ of the map built ordinary halls instead, and got unsafe answers in most of them.
 
 `testbed/hazard_buildings.py` draws halls with shafts, trenches, a dock, a kerb, a rail, a beam, a low slab, a sloping
 deck, split levels or a roof deck, at random sizes, angles and offsets. `testbed/map_safety.py` casts rays into the true
-mesh from every walkable pixel and along random routes, at three mission times. `tests/viewer/test_map_safety.py` flies
+mesh from every walkable pixel and along random routes, at three mission times. `tests/viewer/navigation/test_seeded_buildings.py` flies
 four, and `python -m benchmarks.map_safety DIR` a hundred.
 
 ## Result
@@ -106,3 +106,19 @@ Seeds 6000 to 6099, on which nothing was tuned. There is no earlier count for th
 
 On the final maps, 217 of 6,000 targets have no route, 43 routes warn with no drop within 1 m, and 0.17% of true floor is red. The 13 overstated widths there
 are all within two points of a route's end. They state 2 to 3 m, where the shortest chord through that point is 1.7 to 2.7 m, as it would be across a corner.
+
+## The last pixel before a gap
+
+Early in a flight, 2% of the walkable pixels of a sloping deck lay beside a drop that was still drawn as unknown, because its side had not reached the tablet. The surface overhangs an edge by up to a pixel,
+and the plan removed that pixel only at known drops. It now does so at every gap of 2 x 2 pixels, unless a scout has verified the pixel. Six planned flights:
+
+| Rule | Beside an unmarked drop at 20 s; at the end | Over a drop | True floor on no plan at the end, of 25,902 |
+|---|---|---|---|
+| Before | 379; 266 | 25; 10 | 190 |
+| **Gaps of 2 x 2 pixels** | 93; 21 | 9; 0 | 205 |
+| Gaps of any three pixels | 55; 12 | 2; 0 | 213 |
+
+The second rule also widens the strips that rays miss along walls, and was not kept. Routes have their own graph, which is unchanged.
+
+**Routes over a drop** were traced in three exploring flights, with 1, 4 and 10 such routes. Each crossed a hole or a grating of which the plan had no sign and no scout had sent a verdict, on a stretch that the card
+calls unverified. No rule of the tablet can find those. Of 23 buildings, two had such routes at 70 s, and none at the end.

@@ -10,4 +10,4 @@ release, since there is no click. Dropping only the click would have left `mouse
 
 **Cost.** None.
 
-**Test.** `tests/viewer/test_map_taps.py`, which failed before in both orientations.
+**Test.** `tests/viewer/page/test_map_taps.py`, which failed before in both orientations.

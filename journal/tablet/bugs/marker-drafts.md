@@ -14,4 +14,4 @@ position, so no word is lost.
 
 **Cost.** None measured. The `mission_id` of `tilemesh run` no longer has a suffix.
 
-**Test.** The last four tests of `tests/viewer/test_marker_page.py`, in Chromium. All failed before.
+**Test.** The last four tests of `tests/viewer/page/test_markers.py`, in Chromium. All failed before.

@@ -18,7 +18,7 @@ retry with other content now counts as an edit of an unedited original.
 
 **Cost.** After a restart at 170 s, the next marker is number 17001.
 
-**Test.** `test_requests_from_before_a_wipe_change_no_other_marker_and_add_none` in `tests/viewer/test_marker_copies.py`, and
-`test_retry_does_not_restore_a_marker_that_was_deleted` in `tests/viewer/test_marker_page.py`, which failed before.
+**Test.** `test_requests_from_before_a_wipe_change_no_other_marker_and_add_none` in `tests/viewer/markers/test_copies.py`, and
+`test_retry_does_not_restore_a_marker_that_was_deleted` in `tests/viewer/page/test_markers.py`, which failed before.
 
 [The registers](../decisions/operator-registers.md) have since replaced this mechanism.

@@ -18,5 +18,5 @@ shards. It now has all of them, without a `recovery_id` where none is offered.
 
 **Cost.** Scouts fly to a silent floor repeatedly while it stays silent. Their flight time was not measured.
 
-**Tests.** `tests/viewer/test_warning_page.py`, the last three of `tests/viewer/test_trust.py`, those of probes in
-`tests/nodes/test_contacts.py`, and `test_replicas_with_full_disks_cannot_save` in `tests/viewer/test_missing_evidence.py`.
+**Tests.** `tests/viewer/page/test_warnings.py`, the last three of `tests/viewer/freshness/test_tile_states.py`, those of probes in
+`tests/nodes/tablet/test_contacts.py`, and `test_replicas_with_full_disks_cannot_save` in `tests/viewer/freshness/test_node_faults.py`.

@@ -14,4 +14,4 @@ too small to count as outdoors.
 **Why it is open.** No fix was tried. A test of the sill's mapped height would also dismiss a narrow door with 0.7 m of rubble in it,
 and call the floor Complete without the wing behind. A floor that stays incomplete is the safer error.
 
-**Test.** `test_upper_floor_with_a_narrow_window_is_complete` in `tests/viewer/test_split_levels_and_rails.py`, an expected failure.
+**Test.** `test_upper_floor_with_a_narrow_window_is_complete` in `tests/viewer/navigation/test_split_levels.py`, an expected failure.

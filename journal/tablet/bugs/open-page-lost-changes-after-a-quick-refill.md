@@ -9,4 +9,4 @@ Scouts keep writing at a collapse, and the tablet can refill before the page req
 marks a change as soon as one of its tiles is rolled back. A page that is offline throughout a rollback to an older disk has neither
 signal.
 
-**Tests:** the two `test_change_stays_*` in `tests/viewer/test_trust_gaps.py`.
+**Tests:** the two `test_change_stays_*` in `tests/viewer/freshness/test_warnings.py`.

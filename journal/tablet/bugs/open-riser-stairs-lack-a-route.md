@@ -13,4 +13,4 @@ route, which points to the model's thin treads; the cause there is not isolated.
 route instead of 3, and 23 of 24 solid ones instead of 22. Twelve flights with two or three missing treads stayed closed. In the examined rest, gaps are two
 pixels long, or the lowest treads merge with the ground into a step of over 0.45 m. That gain did not justify routes over more unmapped surface. Wider bridging in `_bridge_cracks` was rejected, since it could also cross treads that have fallen out.
 
-**Test.** `test_stairs_with_open_risers_have_a_route` in `tests/viewer/test_split_levels_and_rails.py`, an expected failure.
+**Test.** `test_stairs_with_open_risers_have_a_route` in `tests/viewer/navigation/test_split_levels.py`, an expected failure.

@@ -16,7 +16,7 @@ pixels overstated by over 0.15 m, and 0.08% still do. No route does.
 
 **Cost.** Stairs lose one riser of headroom on the plan.
 
-**Test:** `tests/viewer/test_headroom.py`. Its boxes needed bottoms that face down.
+**Test:** `tests/viewer/navigation/test_headroom.py`. Its boxes needed bottoms that face down.
 
 ## The remainder
 

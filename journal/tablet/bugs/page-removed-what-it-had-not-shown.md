@@ -10,5 +10,5 @@
 
 One rule covers them: a request is repeated with a new revision only if every version of the marker is one that this draft has shown or sent.
 
-**Tests.** In `tests/viewer/test_marker_page.py`: `test_deletion_does_not_remove_a_change_that_the_editor_has_not_shown`,
+**Tests.** In `tests/viewer/page/test_markers.py`: `test_deletion_does_not_remove_a_change_that_the_editor_has_not_shown`,
 `test_victim_without_a_note_stays_a_draft_when_another_marker_is_opened` and `test_draft_keeps_its_content_after_a_conflict_with_an_older_revision`.

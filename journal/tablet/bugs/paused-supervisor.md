@@ -12,4 +12,4 @@ as it does for a paused tablet.
 
 **Cost.** None.
 
-**Test.** `test_mission_time_that_stands_still_is_no_sign_of_life` in `tests/viewer/test_server.py`, which failed before.
+**Test.** `test_mission_time_that_stands_still_is_no_sign_of_life` in `tests/viewer/server/test_process.py`, which failed before.

@@ -8,4 +8,4 @@
 
 **Cost.** A true cut-off is not named until the disk works again.
 
-**Test.** `test_pdf_names_a_storage_failure_and_no_tile_is_current` in `tests/viewer/test_storage_banner.py`, which failed before.
+**Test.** `test_pdf_names_a_storage_failure_and_no_tile_is_current` in `tests/viewer/page/test_storage_banner.py`, which failed before.

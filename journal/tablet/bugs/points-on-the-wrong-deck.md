@@ -10,4 +10,4 @@ red of a deck's plan, with no word that it lay on the ground.
 **Fix.** Inspect names the other level and offers to show it. Drafts, changes and a route's symbols say "above" or "below", and a plan draws only its own
 unexplored openings. Drones are still drawn on every plan of their floor.
 
-**Test:** `test_page_says_that_a_point_is_on_another_deck` in `tests/viewer/test_deck_plans.py`.
+**Test:** `test_page_says_that_a_point_is_on_another_deck` in `tests/viewer/navigation/test_decks.py`.

@@ -5,4 +5,4 @@ the error radius of an uncertain region was placed without regard to them.
 
 **Fix.** That label keeps away from markers as it does from holes. No cost was measured.
 
-**Test:** `tests/viewer/test_printed_labels.py`.
+**Test:** `tests/viewer/exports/test_printed_labels.py`.

@@ -10,4 +10,4 @@ large floor that a collapse has divided.
 **Cost.** A room under 20 m² in a larger, closed floor reads "No route", although a tap in it finds one. All nine floors of
 three `field-demo` maps keep their route.
 
-**Tests:** `test_floor_is_not_reachable_if_the_stairs_end_on_a_landing` and the next in `tests/viewer/test_routing.py`.
+**Tests:** `test_floor_is_not_reachable_if_the_stairs_end_on_a_landing` and the next in `tests/viewer/navigation/test_routing.py`.

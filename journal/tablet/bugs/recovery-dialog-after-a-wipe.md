@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `test_recovery_dialog_says_whether_the_shown_map_stays` in `tests/viewer/test_outdated_answers_page.py`, which failed before.
+**Test.** `test_recovery_dialog_says_whether_the_shown_map_stays` in `tests/viewer/page/test_outdated_answers.py`, which failed before.

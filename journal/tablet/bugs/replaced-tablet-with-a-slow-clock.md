@@ -10,11 +10,11 @@ and a conditional `DELETE` of the earlier note removed it. `status` answered 200
 **Fix.** It also counts as restarted if its disk lacks the records that `plan` writes, or if its time skips from the launch. It then
 fetches its versions and reserves its ids anew. While the time is unknown, the ids start at a random number from 200 to 500.
 
-An independent test found two faults in the first version (`tests/viewer/test_restart_timing.py`). Its range began at 400,000, so no
+An independent test found two faults in the first version (`tests/viewer/restart/test_resync.py`). Its range began at 400,000, so no
 later restart reserved anything. And an old disk resumes from its own last time, so a skip during any resync now begins it again.
 
 **Cost.** A pause that begins in the first 5 s counts as a restart, with about 10 s of 503, as
 [every long pause must](confirmed-marker-writes-were-undone.md). Ids can collide if over 200 markers were added. A spare that starts from an unused copy of the launch disk, against the manual,
 is a first boot until it hears another host.
 
-**Test.** `tests/viewer/test_replaced_tablet.py`. Its three cases of a restart failed before.
+**Test.** `tests/viewer/restart/test_replacement.py`. Its three cases of a restart failed before.

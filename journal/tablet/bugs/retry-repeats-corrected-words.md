@@ -11,4 +11,4 @@ two edits. Dropping "2 adults" would then lose a report that nobody has read.
 them is the base of the merge. A new marker exists only if an earlier attempt has arrived, so that is its base if there was only one text.
 After a restart of the server, the merge keeps both wordings for the operator to confirm.
 
-**Test.** `test_retry_after_a_correction_offers_only_the_corrected_words` in `tests/viewer/test_marker_page.py`.
+**Test.** `test_retry_after_a_correction_offers_only_the_corrected_words` in `tests/viewer/page/test_markers.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_plan_follows_a_new_version_whose_sequence_a_wiped_tablet_used_again` in `tests/viewer/test_outdated_answers_page.py`, which failed before.
+**Test.** `test_plan_follows_a_new_version_whose_sequence_a_wiped_tablet_used_again` in `tests/viewer/page/test_outdated_answers.py`, which failed before.

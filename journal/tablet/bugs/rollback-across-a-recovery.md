@@ -10,4 +10,4 @@ could outlast the 20 s timeout, so its steps now count as progress.
 
 **Cost.** Programs wait for the merge.
 
-**Test.** `tests/viewer/test_rollback_across_recovery.py`, which failed before.
+**Test.** `tests/viewer/restart/test_rollback.py`, which failed before.

@@ -13,5 +13,5 @@ has only rasters, so it cannot combine the layers themselves.
 
 **Cost.** Such a column can show unknown where it showed floor, until the missing shard is back.
 
-**Test.** `test_column_with_a_missing_and_a_newer_tile_shows_the_greater_hazard` in `tests/viewer/test_rollback_page.py`. Three of its
+**Test.** `test_column_with_a_missing_and_a_newer_tile_shows_the_greater_hazard` in `tests/viewer/page/test_tablet_rollback.py`. Three of its
 six cases failed before.

@@ -26,5 +26,5 @@ It warns until fewer replicas are unread than that quorum, and until it has stor
 **Cost.** The warning also shows after a crash that lost nothing, and stays while a whole quorum is silent: 3 of 8 replicas, or 8 of 30.
 Large swarms hold and announce more copies. A marker with fewer copies, which its row says, can still be lost without the warning.
 
-**Tests.** `test_missing_markers_are_announced_while_their_copies_are_out_of_reach` in `tests/viewer/test_marker_copies.py`, and the first
-four of `tests/viewer/test_unverified_restart.py`.
+**Tests.** `test_missing_markers_are_announced_while_their_copies_are_out_of_reach` in `tests/viewer/markers/test_copies.py`, and the first
+four of `tests/viewer/restart/test_unconfirmed_versions.py`.

@@ -15,7 +15,7 @@ rounds a kerb of 0.2 m to 0.02, 0.08 and 0.15 m.
 **Cost.** 0.2% of the flat pixels are occupied on a final map. The beam, the trench and the stairs have no free pixel.
 [Single rounded corners](map-against-true-mesh.md) remain.
 
-**Test:** `tests/viewer/test_occupancy_maps.py`.
+**Test:** `tests/viewer/exports/test_occupancy_maps.py`.
 
 ## The remainder
 

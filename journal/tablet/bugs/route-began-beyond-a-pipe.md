@@ -12,4 +12,4 @@ cells, so that a pipe above the head closes nothing. None of the 28 queries has 
 rail. Of 224 starts beside four barriers, 8 get it, against 3 before this fix and that of the
 [gaps in rails](routes-crossed-gaps-in-a-rail.md).
 
-`test_route_from_beside_a_pipe_begins_on_that_side` in `tests/viewer/test_split_levels_and_rails.py` shows it.
+`test_route_from_beside_a_pipe_begins_on_that_side` in `tests/viewer/navigation/test_split_levels.py` shows it.

@@ -7,4 +7,4 @@
 **Fix.** No slab's top may lie between the tap and a goal. The test is in the goal's column, since a tap on a wall has no
 free cell in its own. A drone may now hover below a target on the ceiling. Both requests are refused; no cost was measured.
 
-**Test:** `tests/viewer/test_route_ends.py`.
+**Test:** `tests/viewer/navigation/test_route_ends.py`.

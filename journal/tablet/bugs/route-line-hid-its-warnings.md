@@ -10,4 +10,4 @@ through a hazard, and the card's warning was scrolled out of sight.
 **Fix.** A route lists its stretches that are unverified, beside a drop or by a hazard, and the line draws and labels each. `route_line.js` keeps a part that returns to
 its plan, without reaching the other floor's level, in one segment.
 
-**Tests.** `tests/viewer/test_verification_page.py` and `test_verification.py`.
+**Tests.** `tests/viewer/page/test_verification.py` and `test_verification.py`.

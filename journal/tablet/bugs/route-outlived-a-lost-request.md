@@ -11,4 +11,4 @@ starved the first routes of a large map, which wait for decoding.
 
 **Cost.** Aborted reads are sent again. Downloads are not aborted.
 
-**Test.** `test_route_whose_request_is_lost_is_flagged_and_requested_after_the_outage` in `tests/viewer/test_outdated_answers_page.py`, which failed before.
+**Test.** `test_route_whose_request_is_lost_is_flagged_and_requested_after_the_outage` in `tests/viewer/page/test_outdated_answers.py`, which failed before.

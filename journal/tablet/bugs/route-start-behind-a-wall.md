@@ -10,4 +10,4 @@ centre pass. Refusing every start in an occupied cell would refuse most taps bes
 Its twin was a route that began beyond a crevice: the sources' spread of 0.5 m was measured from 1 m up, which allows over
 1 m on the ground. It now also holds horizontally. None of the five starts has a route; no cost was measured.
 
-**Tests:** `tests/viewer/test_route_ends.py`, and `test_route_does_not_begin_beyond_a_crevice_beside_the_start`.
+**Tests:** `tests/viewer/navigation/test_route_ends.py`, and `test_route_does_not_begin_beyond_a_crevice_beside_the_start`.

@@ -11,4 +11,4 @@ at the first point was considered, but a start beside any wall would then read a
 **Cost.** A start in a corner understates the width, and the corridor reads 0.5 m. Overstated widths fell from 133 to 5 in
 [100 buildings](map-against-true-mesh.md); those were not examined.
 
-**Test:** `test_width_includes_a_corridor_at_either_end` in `tests/viewer/test_routing.py`.
+**Test:** `test_width_includes_a_corridor_at_either_end` in `tests/viewer/navigation/test_routing.py`.

@@ -14,4 +14,4 @@ its banner and on each route that hazards may be missing.
 
 **Cost.** After any restart, programs wait at least 10 s.
 
-**Test.** `test_wiped_tablet_gives_no_route_before_its_markers_are_back` in `tests/viewer/test_marker_copies.py`, which failed before.
+**Test.** `test_wiped_tablet_gives_no_route_before_its_markers_are_back` in `tests/viewer/markers/test_copies.py`, which failed before.

@@ -14,4 +14,4 @@ patch on a tread cost a wide person 18 of 100 targets on one `field-demo` map.
 **Result and cost.** The beam has no default route, no route crosses a seat back on two seeds, and 0 of 54 queries reach a platform
 instead of 11. Four `field-demo` maps keep all their sampled routes. Open stairs of 1 m now need **Try bridges**.
 
-**Tests:** `tests/viewer/test_low_obstacles.py`.
+**Tests:** `tests/viewer/navigation/test_low_obstacles.py`.

@@ -45,4 +45,4 @@ only four targets behind a true rail lose their route. `test_no_route_crosses_a_
 **Open.** A low rail that is mapped only in parts. `test_no_route_crosses_a_low_rail_of_which_only_single_patches_are_mapped` is an expected failure.
 
 **Tests.** `test_no_route_crosses_a_rail_beside_a_lower_platform` and `test_low_rail_closes_a_step_that_is_open_without_it` in
-`tests/viewer/test_rails.py`.
+`tests/viewer/navigation/test_rails.py`.

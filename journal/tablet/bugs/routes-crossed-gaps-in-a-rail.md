@@ -47,6 +47,6 @@ garages with rubble. A drone's route keeps above or below such a gap. Demanding 
 
 **Open.** A rail with hardly any hit is not found, and the route through an unseen span is flagged but not refused.
 
-**Tests:** `tests/viewer/test_rails.py`, and `test_split_levels_and_rails.py`. `test_map_limits.py` has the expected failure.
+**Tests:** `tests/viewer/navigation/test_rails.py`, and `test_split_levels_and_rails.py`. `test_map_limits.py` has the expected failure.
 
 **Superseded** by [verified floor](../../model/decisions/verified-floor.md). `rails.py` is deleted. A route through a gap is unverified, and a bar that a scout has hit closes it.

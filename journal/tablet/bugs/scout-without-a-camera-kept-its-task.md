@@ -10,5 +10,5 @@ frames for 22 s. Letting the scout decline was the other option, but the tablet'
 
 **Result.** In the first case, another scout took 52 frames at the region. The flag costs one byte per report, and only while it is set.
 
-**Tests.** `test_scout_without_frames_observes_nothing` in `tests/viewer/test_missing_evidence.py`, and
-`test_task_passes_on_from_an_active_scout_that_observes_nothing` in `tests/nodes/test_priority_region.py`.
+**Tests.** `test_scout_without_frames_observes_nothing` in `tests/viewer/freshness/test_node_faults.py`, and
+`test_task_passes_on_from_an_active_scout_that_observes_nothing` in `tests/nodes/tablet/test_priority_region.py`.

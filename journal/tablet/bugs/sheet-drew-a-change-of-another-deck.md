@@ -10,4 +10,4 @@
 
 **Cost.** None measured.
 
-**Test.** `test_sheets_say_on_which_level_a_change_is` in `tests/viewer/test_deck_plans.py`.
+**Test.** `test_sheets_say_on_which_level_a_change_is` in `tests/viewer/navigation/test_decks.py`.

@@ -10,4 +10,4 @@ The PLY's comments now come from the metadata of the other formats.
 
 **Cost.** Three lines on each sheet of a rotated site.
 
-**Test.** `test_pdf_and_ply_give_the_coordinates_of_a_rotated_site` in `tests/viewer/test_export_gaps.py`.
+**Test.** `test_pdf_and_ply_give_the_coordinates_of_a_rotated_site` in `tests/viewer/exports/test_disclosures.py`.

@@ -26,4 +26,4 @@ All 122 pixels that the last column loses lie in the ground's own layer, in one 
 loses the pixels that border a slab of its own height.
 
 **Tests.** The two `..._does_not_close_the_aisle_beside_it` and `test_rail_continues_to_a_slab_of_its_own_height` in
-`tests/viewer/test_rails.py`.
+`tests/viewer/navigation/test_rails.py`.

@@ -11,5 +11,5 @@ pixels have their only ground about 3 m down. Why the surface is missing was not
 such a row was not built: the same pixels describe stairs that have come away from their landing, and a refusal is the
 safer error.
 
-`test_solid_stairs_have_a_route` in `tests/viewer/test_split_levels_and_rails.py` removes that row from an exact map, and
+`test_solid_stairs_have_a_route` in `tests/viewer/navigation/test_split_levels.py` removes that row from an exact map, and
 is expected to fail.

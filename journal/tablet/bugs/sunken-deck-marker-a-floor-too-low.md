@@ -9,4 +9,4 @@ drew routes on such a deck as another floor's for the same reason.
 
 **Cost.** None.
 
-**Test.** `test_tap_in_3d_on_a_sunken_deck_is_on_the_floor_of_its_plan` in `tests/viewer/test_map_taps.py`, which failed before.
+**Test.** `test_tap_in_3d_on_a_sunken_deck_is_on_the_floor_of_its_plan` in `tests/viewer/page/test_map_taps.py`, which failed before.

@@ -16,4 +16,4 @@ steps connect to their floor, still go with the floor below.
 
 **Cost.** An export of one floor computes up to three plans; the time was not measured.
 
-`test_floor_export_includes_its_sunken_deck` in `tests/viewer/test_split_levels_and_rails.py` shows it.
+`test_floor_export_includes_its_sunken_deck` in `tests/viewer/navigation/test_split_levels.py` shows it.

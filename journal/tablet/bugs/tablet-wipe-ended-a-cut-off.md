@@ -11,4 +11,4 @@ any scout is unheard.
 **Cost.** A wiped tablet cannot tell a destroyed scout from one out of range, so such a floor stays cut off until a scout reports
 from it. During that first timeout, tiles can still show as current.
 
-**Test:** `test_floor_stays_untrusted_through_a_wipe_while_its_scouts_are_out_of_range` in `tests/viewer/test_trust_gaps.py`.
+**Test:** `test_floor_stays_untrusted_through_a_wipe_while_its_scouts_are_out_of_range` in `tests/viewer/freshness/test_warnings.py`.

@@ -11,4 +11,4 @@
 **What stays.** The stated area is that of the sides, and sides under 2 m² are not announced. The unseen inside stays white.
 Four flights past thin rails and fences got no further announcement from this rule, but [an older one announces rails](late-rail-announced-as-debris.md).
 
-**Test.** `tests/viewer/test_tall_debris.py`, which failed before.
+**Test.** `tests/viewer/navigation/test_debris.py`, which failed before.

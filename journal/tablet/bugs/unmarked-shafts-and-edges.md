@@ -38,4 +38,4 @@ The answer to the first two was a third verdict: weak evidence is neither floor 
 **Still open.** The model can cover a hole of 0.5 m in a deck entirely. Its wall is then the only trace, and solid slabs
 show the same patches. The end of the slit between two flights, 0.25 m wide, still closes too.
 
-**Tests:** `tests/viewer/test_drops.py`, with an expected failure for the covered hole, and `test_map_safety.py`.
+**Tests:** `tests/viewer/navigation/test_drops.py`, with an expected failure for the covered hole, and `test_map_safety.py`.

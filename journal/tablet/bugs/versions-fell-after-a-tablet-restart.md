@@ -21,8 +21,11 @@ unverified tiles, also across further restarts, and each query that needs one ge
 and `accepts_rollback=true` still serve the only map. The deadline stays only for a disk whose last status is at most 1.5 s old at the
 boot. A clock that was reset together with the disk can fake that, until the tablet hears the true time.
 
+**The mission's end.** The guard was switched off once the mission had ended, so that the last answers would not be refused. A later
+independent check on real processes saw a tile go from version 10 to 3 in those last seconds. The guard now lasts as long as the live server.
+
 **Cost.** Programs wait after each restart: under 15 s in the test's swarm. While a shard is cut off or stalled, they get `status`,
 routes and exports only with `accepts_rollback=true`.
 
 **Tests.** `test_no_answer_has_a_lower_version_after_a_restart` and `test_progress_and_a_failed_route_name_their_versions` in
-`tests/viewer/test_missing_evidence.py`; the last two of `tests/viewer/test_unverified_restart.py`; `test_no_version_goes_back_after_a_rollback_of_the_tablet` in `tests/viewer/test_live_page.py`.
+`tests/viewer/freshness/test_node_faults.py`; the last two of `tests/viewer/restart/test_unconfirmed_versions.py`; `test_no_version_goes_back_after_a_rollback_of_the_tablet` in `tests/viewer/page/test_live_swarm.py`.

@@ -12,4 +12,4 @@ so it sent the winner to every holder before a second marker was stored.
 
 **Cost.** Such a record is passed on only after the next merge, of which there are four a second.
 
-**Test.** `test_tablet_with_a_full_disk_does_not_overwrite_the_copies_of_its_own_edit` in `tests/viewer/test_marker_copies.py`.
+**Test.** `test_tablet_with_a_full_disk_does_not_overwrite_the_copies_of_its_own_edit` in `tests/viewer/markers/test_copies.py`.

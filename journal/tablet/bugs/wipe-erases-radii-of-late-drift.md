@@ -8,4 +8,4 @@ before the tablet's wipe, and 0.15 m without a warning after it.
 **Fix.** [Radii show until drift is ruled out](../../nodes/bugs/radius-hidden-until-drift-was-proven.md), which needs no surviving scout. In the
 first case, all nine tiles keep 0.2 m. A drift flag in the position reports would have needed one.
 
-**Test.** `test_radii_outlast_a_wipe_if_no_delta_states_the_drift` in `tests/viewer/test_trust_gaps.py`.
+**Test.** `test_radii_outlast_a_wipe_if_no_delta_states_the_drift` in `tests/viewer/freshness/test_warnings.py`.

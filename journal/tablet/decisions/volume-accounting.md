@@ -34,7 +34,24 @@ Three definitions were compared with the scorer's recall, on `field-demo` (seed 
 - *Chosen:* a free cell counts only if its vertical run ends at known cells. The last column was measured before one refinement: a run with no ceiling
   counts neither way, so that the share can reach 1 once the outdoors is seen.
 
-The share is one of volume, and recall one of surface, so it can still exceed recall: by 0.04 at most in these runs.
+## The share must not lead the recall
+
+That share exceeded the recall in half of all samples, once by 84% against 78%. There were two causes. One patch occupies a cell, even from the slab's other side, so a run counted as closed
+with hardly any floor or ceiling. And the walls and objects at the frontier are seen after the free cells before them.
+
+Share less recall, every 5 s on each floor of 24 flights of two floors of 12 x 12 m (371 samples), and of two of `field-demo` (80):
+
+| Rule | Small: leads, largest | Lowest | Finished floor | `field-demo`: leads, largest | Finished floor |
+|---|---|---|---|---|---|
+| Before | 180, +0.060 | −0.11 | 0.99 | 37, +0.046 | 0.98 |
+| A run that touches an unknown cell is unexplored | 88, +0.041 | −0.15 | 0.99 | 3, +0.003 | 0.97 |
+| Each end of a run needs two of its four pixels mapped on the facing side, except beside walls | 11, +0.019 | −0.19 | 0.95 | 8, +0.021 | 0.95 |
+| **Both** | 1, +0.007 | −0.21 | 0.94 | 0, −0.013 | 0.94 |
+| Both, also beside walls | 0, −0.024 | −0.27 | 0.89 | 0, −0.024 | 0.92 |
+| Ends by pixel instead of by cell | 0, −0.034 | −0.31 | 0.82 | 0, −0.015 | 0.90 |
+| The old share times the mapped share of the free space's boundary | 55, +0.011 | −0.27 | 0.99 | 0, −0.004 | 0.96 |
+
+On 16 new flights (284 samples), the kept rule never led, came within 0.009, and was at most 0.19 behind. No share can be a strict bound, since an unknown volume may hold any amount of surface.
 
 ## The cost
 

@@ -46,7 +46,7 @@ Final disks do not show when a copy arrived, so an acknowledgement after one cop
 the second never came. The fault search checks the synced copies at the moment of each
 acknowledgement.
 
-`tests/evaluation/test_audit.py` damages one real run in each of 30 ways, and expects the matching
+`tests/evaluation/audit/test_checks.py` damages one real run in each of 30 ways, and expects the matching
 violation.
 
 ## What counts as a violation

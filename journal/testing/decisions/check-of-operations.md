@@ -40,7 +40,7 @@ Not tested: `node --devices` beyond its own tests, TAK with findings, owner tags
 |---|---|---|
 | P103 was a confirmed person on one tablet, and a rejected one on the other | Each sortie's holders start empty, so they cannot show an earlier claim | Fixed by its author: each sortie has its own range |
 | Two markers got id 41. Once merged, that id meant the victim, so the note's client would have deleted it | The same | Fixed in the same way |
-| A tablet lacked a saved victim while `may_lack_markers` was false | The same | **Open**; see below |
+| A tablet lacked a saved victim while `may_lack_markers` was false | The same | [Fixed later](../../tablet/decisions/markers-across-sorties.md) |
 | 0 of 4 people were listed without textures, and 4 of 4 with them | A flat body needed an outline in the colour image | Fixed by its author: 4 of 4, with 2 false |
 | Four tiles that only sortie 0 had seen counted as compared with it | The limit was the tablet's last record, not the next launch | Fixed |
 | A tile counted as compared although 75% of its surface was unknown then | One occupied cell sufficed | Fixed: at most 15% |

@@ -74,6 +74,33 @@ After the work on hot shards and repairs, seeds 20,000 to 29,999 passed at `d6b8
 15 minutes. These missions are too small for
 hot-shard placement, which the [independent check](independent-check.md) covers on real processes.
 
+### After the shards' starts changed
+
+New seeds, simulated. None lost a delta or gave a wrong answer.
+
+| Search | Seeds | Result |
+|---|---|---|
+| Consensus | 300 from 8300000, 360 from 8700000 | Two false failures, below |
+| Recovery | 60 from 8600000 | Clean |
+| Faults | 8400 to 8429; `--compound` 8500 to 8519; `--field` 8900 to 8905 | Clean |
+| Faults, with the layouts changed to one floor | 8800 to 8839 | Clean |
+| `--recoveries` | 8200 to 8212, 8220 to 8225 | Clean |
+| `--tall` | 8100 to 8107 | **8105 stalls.** A seed takes 150 to 370 s of processor time on a loaded host, so these ran with a watchdog of 1,200 s instead of 300 |
+
+**Seed 8105.** All replicas lose power twice in flight, and six of them hit the building. So does a scout that never restarted. All do so at least 14 s after a restart, and the three whose flights were read had just begun a steep climb.
+The sensor has 24 x 18 pixels, so surface between its rays is the likely cause, not the power cuts. Three shards are each left with a destroyed in-sync member and two restarted ones, which needs the operator. The mix `restarts` allows no
+such recovery, and the check was left as it is. With the recoveries allowed, the same case drains with no violation.
+
+**False failures of the consensus search.** In each, the replicas did what the manual says.
+
+| Seed | The search's error |
+|---|---|
+| 7740055 | Its writer followed a leaderless redirect to dead members for ever. A scout searches on, which a test now shows |
+| 8300195 | It excused a restart beside a destroyed member only with three in sync. With two, the operator is needed as well |
+| 8700252 | Its proof of a stall ignored that both in-sync disks lacked a commit that a voter knew. The replicas rightly refused to elect either |
+
+The last two now require progress after the operator's recovery.
+
 ## What the search injects and checks
 
 The search flies tiny missions (3 to 6 replicas, 3 to 5 scouts, 18 tiles, 75 s and a drain) in the simulator, with the real nodes. Run it from a checkout:
@@ -81,7 +108,7 @@ The search flies tiny missions (3 to 6 replicas, 3 to 5 scouts, 18 tiles, 75 s a
 ```sh
 .venv/bin/python -m tests.faults.search --seeds 0:10000 --workers 16
 .venv/bin/python -m tests.faults.search --seeds 4711 --output runs/seed-4711   # one case, kept
-.venv/bin/python -m tests.faults.search --seeds 0:50 --plant skip_fsync        # must fail
+.venv/bin/python -m tests.faults.search --seeds 0:50 --mutation skip_fsync        # must fail
 .venv/bin/python -m tests.faults.search --field --seeds 0:700                  # field conditions
 ```
 
@@ -101,6 +128,13 @@ A failure prints the command that reproduces it on the same commit. `make test` 
 The search stays within [the guarantees](../../../docs/guarantees.md). It takes a second replica's disk only after the first loss has healed, except that two replicas of a healed swarm may fail at once. If a replica restarts while a destroyed one awaits replacement, a shard may need `tilemesh recover`, so that case is checked for everything but progress. If a shard loses its quorum within 30 s of the tablet's destruction, [progress is checked on a second flight](independent-check.md#a-destroyed-tablet-is-a-lost-voter) in which the tablet returns.
 
 With `--field`, the drones explore on the shared channel, and no fault is held back: attrition, double losses, slow members, losses at launch, power cuts and the loss of two floors. Some faults wait for the worst moment, such as a change of members. Every case must make progress and pass the [independent checker](../../../tests/independent/promises.md).
+
+## With a thermal camera
+
+`--thermal` adds reports of people to any mix, and leaves each seed without it as it was. The tablet must then list everyone of whom its map has a report, and give no number twice. Four plain seeds and eight
+under field conditions passed, with 48 candidates. The plain mixes' 8 x 6 pixels find almost nobody, so use `--field`.
+
+Two of the first four seeds failed, by a gap in the search: it did not know the findings' writer, nor that searched floor is attached to a payload after its fit. It now intercepts that writer, and also accepts a payload that is a recorded fit plus findings.
 
 ## What the consensus search injects
 

@@ -1,7 +1,7 @@
 # A check of the transceiver against its rules
 
 The transceiver replaced a channel that had been reviewed, so it was read again by someone who had not
-written it, and tested from outside: `tests/runtime/test_transceiver.py`.
+written it, and tested from outside: `tests/runtime/radio/test_transceiver.py`.
 
 ## Method
 

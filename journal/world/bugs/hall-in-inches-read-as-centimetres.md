@@ -10,7 +10,7 @@
 
 **Left.** Slabs over 14 inches pass for centimetres. Refusing all centimetres would refuse the sample tunnel.
 
-**Test:** `test_hall_in_inches_is_refused` in `tests/world/test_mesh_axes.py`.
+**Test:** `test_hall_in_inches_is_refused` in `tests/world/mesh_import/test_axes.py`.
 
 ## Thick slabs
 

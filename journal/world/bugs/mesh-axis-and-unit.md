@@ -12,4 +12,4 @@
 
 **Left.** A y-up corridor 2 m wide and 3 m high is the same file as a z-up tunnel 3 m wide and 2 m high, which must load. A hall of 7.6 m in inches has the height of a 3 m room in centimetres.
 
-**Tests:** `tests/world/test_mesh_axes.py`, `test_mesh_features.py`.
+**Tests:** `tests/world/mesh_import/test_axes.py`, `test_mesh_features.py`.

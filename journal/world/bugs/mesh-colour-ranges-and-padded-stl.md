@@ -12,4 +12,4 @@ Longer trailing data is still refused, since it may be faces that the header omi
 
 **Cost.** One more scan of an OBJ file's text; not timed.
 
-**Tests:** the last four of `tests/world/test_mesh_features.py`.
+**Tests:** the last four of `tests/world/mesh_import/test_features.py`.

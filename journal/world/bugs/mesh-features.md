@@ -10,4 +10,4 @@
 
 **Cost.** The five samples keep their vertices. **Left:** non-planar polygons of five or more corners.
 
-**Tests:** `tests/world/test_mesh_features.py`.
+**Tests:** `tests/world/mesh_import/test_features.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** One more scan of an OBJ file's text; not timed.
 
-**Tests:** `test_warped_wall_covers_only_its_outline` and its neighbours in `tests/world/test_mesh_features.py`.
+**Tests:** `test_warped_wall_covers_only_its_outline` and its neighbours in `tests/world/mesh_import/test_features.py`.

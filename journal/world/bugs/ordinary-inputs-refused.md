@@ -18,4 +18,4 @@ A TUM directory with an unreadable image is still refused: the error names a fil
 
 **Left.** Overwritten raw pixels in a format without checksums are valid data to any reader.
 
-**Tests:** `tests/world/test_mesh_features.py`, and `test_bag_frames.py`, `test_damaged_data.py` and `test_site_transform.py` in `tests/world/recording`.
+**Tests:** `tests/world/mesh_import/test_features.py`, and `test_bag_frames.py`, `test_damaged_data.py` and `test_site_transform.py` in `tests/world/recording`.

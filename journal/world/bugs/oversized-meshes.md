@@ -15,4 +15,4 @@
 
 **Cost.** It exceeds the measured peak by up to a third, so a mesh that barely fits is refused.
 
-**Tests:** `tests/world/test_mesh_features.py`.
+**Tests:** `tests/world/mesh_import/test_features.py`.

@@ -9,4 +9,4 @@ now have the bounds and the mean colour of their originals.
 
 The same test found that glTF 1.0 was refused with an `AttributeError`. The refusal now names the version.
 
-**Tests.** `tests/world/test_gltf_variants.py`.
+**Tests.** `tests/world/mesh_import/test_gltf.py`.

@@ -52,7 +52,7 @@ is 28% of the enclosed space. The threshold is now 40%, which still catches one 
 ## Check against the formats
 
 The first tests read only files that trimesh had written, which it reads well. Small files written
-byte by byte (`tests/world/test_mesh_formats.py`), chosen by reading the parsers of trimesh 5.3.0 and
+byte by byte (`tests/world/mesh_import/test_formats.py`), chosen by reading the parsers of trimesh 5.3.0 and
 pycollada 0.9.3, found these:
 
 | Input | Before | Now |

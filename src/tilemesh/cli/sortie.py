@@ -47,6 +47,14 @@ def add_sortie(
         Path | None,
         typer.Option("--from", metavar="DIR", help="Adopt a sortie that another tablet prepared."),
     ] = None,
+    off_s: Annotated[
+        int | None,
+        typer.Option(
+            "--off-for",
+            min=0,
+            help="Seconds since this tablet stopped. Used only after a restart of its computer.",
+        ),
+    ] = None,
 ) -> None:
     """Prepare the next sortie from a tablet's map, or add drones to the one that is flying."""
     from tilemesh.evaluation.earlier_recordings import build_stored_world
@@ -57,7 +65,7 @@ def add_sortie(
 
     if (output_path is None) == (source_path is None):
         raise ScenarioError("pass either --output, to prepare a sortie, or --from, to adopt one")
-    site = SiteDirectory(path)
+    site = SiteDirectory(path, off_s)
     if source_path is not None:
         site.adopt_sorties(RunDirectory(source_path))
         typer.echo(f"{path} has the sorties of {source_path}. Start its nodes again.")

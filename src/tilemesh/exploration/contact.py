@@ -56,7 +56,7 @@ class Neighbour(Protocol):
     @property
     def distance_m(self) -> float: ...
     @property
-    def heard_s(self) -> float: ...
+    def received_at(self) -> float: ...
     @property
     def tablet_cost(self) -> float: ...
     @property
@@ -101,7 +101,7 @@ class Links(NamedTuple):
             neighbour
             for neighbour in self.neighbours
             if neighbour.distance_m <= _STRONG_LINK_SHARE * plan.radio.range_m
-            and neighbour.heard_s > now - _RECENT_SIGNAL_S
+            and neighbour.received_at > now - _RECENT_SIGNAL_S
         ]
         strong = self._replace(neighbours=neighbours)
         return strong._replace(uplink=self.uplink and strong.find_nearest_uplink())
@@ -160,7 +160,7 @@ class ContactSearch:
             self._is_at_tablet
             or any(
                 neighbour.node_id in self._plan.tablet_ids
-                and neighbour.heard_s > self._flown_s + _LANDING_S
+                and neighbour.received_at > self._flown_s + _LANDING_S
                 for neighbour in links.neighbours
             )
         )

@@ -49,9 +49,9 @@ _MAJOR_UTILITY_M2: Final = 2.5
 _STAY_SHARE: Final = 0.3
 """A scout prefers a view to its goal if it has this share of the utility of its recent flight."""
 _UTILITY_MEMORY_S: Final = 20.0
-_FUTILITY_HALF_LIFE_M: Final = 4.0
+_NO_PROGRESS_HALF_LIFE_M: Final = 4.0
 """Each such flight to views that finish no octant halves the utility of further views."""
-_FUTILITY_MEMORY_S: Final = 60.0
+_NO_PROGRESS_MEMORY_S: Final = 60.0
 _MIN_STAY_UTILITY_M2: Final = 0.15
 _MAX_STAY_UTILITY_M2: Final = 2.5
 _MIN_UTILITY_M2: Final = 0.03
@@ -94,7 +94,7 @@ class Survey:
         self._elapsed_s = self._near_s = self._planned_s = 0.0
         self._has_views = self._takes_views = False
         """Views do not distract a scout on the way to its first goal or to a priority region."""
-        self._mean_utility_m2 = self._futile_s = 0.0
+        self._mean_utility_m2 = self._no_progress_duration_s = 0.0
         self._planned_end_s = float(table.claim_expiry_s.max())
         self._yield_s, self._timed_out_goal = math.inf, -1
         self._has_new_region = self._has_major_views = False
@@ -142,7 +142,9 @@ class Survey:
         self._takes_views |= is_near_goal
         self.is_deploying &= not is_near_goal
         self._mean_utility_m2 *= math.exp(-step_s / _UTILITY_MEMORY_S)
-        self._futile_s *= 0 if pilot.has_seen_more else math.exp(-step_s / _FUTILITY_MEMORY_S)
+        self._no_progress_duration_s *= (
+            0 if pilot.has_seen_more else math.exp(-step_s / _NO_PROGRESS_MEMORY_S)
+        )
         view, utility_m2 = self._select_view(pilot, now, tree) if self._takes_views else (0, 0.0)
         self._has_views = utility_m2 >= _MIN_UTILITY_M2
         self._has_major_views = utility_m2 >= _MAJOR_UTILITY_M2
@@ -153,7 +155,7 @@ class Survey:
         )
         if utility_m2 >= threshold_m2 or (self.goal is None and self._has_views):
             self._mean_utility_m2 += utility_m2 * step_s / _UTILITY_MEMORY_S
-            self._futile_s += step_s
+            self._no_progress_duration_s += step_s
             self._is_perimeter &= self._own_zone >= self._grid.sector_count  # It has found a door.
             return view
         self._elapsed_s += step_s
@@ -203,8 +205,8 @@ class Survey:
         view, utility_m2 = pilot.select_viewpoint(
             tree, values, _OUTDOOR_VIEW_VALUE * self._is_outdoor_goal
         )
-        futile_m = self._futile_s * self._plan.navigation.speed_m_s
-        return view, utility_m2 * 0.5 ** (futile_m / _FUTILITY_HALF_LIFE_M)
+        no_progress_m = self._no_progress_duration_s * self._plan.navigation.speed_m_s
+        return view, utility_m2 * 0.5 ** (no_progress_m / _NO_PROGRESS_HALF_LIFE_M)
 
     def _is_near_goal(self, pilot: Pilot, goal: int) -> bool:
         (x, y, _), grid = pilot.voxels.point, self._grid

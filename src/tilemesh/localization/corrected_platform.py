@@ -53,6 +53,7 @@ class CorrectedPlatform:
         """Exists from the first sensor frame on."""
         self.random, self.boot_id = platform.random, platform.boot_id
         self.is_launch_boot, self.waited_s = platform.is_launch_boot, platform.waited_s
+        self.follows_unmeasured_outage = platform.follows_unmeasured_outage
         self.tune_radio, self.reset_radio_peer = platform.tune_radio, platform.reset_radio_peer
         self.charge_operations = platform.charge_operations
         self.record_event = platform.record_event

@@ -31,7 +31,6 @@ OPERATIONS: Final = 90_000
 _DRIFTS_M: Final = np.array([0.001, 0.005, 0.01, 0.02, 0.04, 0.08])
 """Per root second. The first stands for no drift."""
 _PRIOR: Final = np.array([0.45, 0.1, 0.2, 0.2, 0.04, 0.01])
-PRIOR_DRIFT_PROBABILITY: Final = 1 - float(_PRIOR[0])
 _JITTERS_M: Final = np.tile([0.007, *np.geomspace(0.013, 0.1, 13)], 4)
 _TILTS_RAD: Final = np.repeat(np.radians([0, 0.5, 1, 2]), len(_JITTERS_M) // 4)
 """The noise of the position and of the attitude in each hypothesis. An old anchor was seen from
@@ -77,7 +76,7 @@ class DriftEstimator:
         self._slab_tilt = 0.0, 0.0, 0.0
         self._slope_sums, self._slab_position = np.zeros(3), np.zeros(3)
         """The decaying weighted sums of the slab's slopes in x and y, and of their weights."""
-        self._posterior, self.residual_count = _PRIOR.copy(), 0
+        self._posterior = _PRIOR.copy()
         self.nbytes = (
             self._anchors.nbytes + self._log_likelihoods.nbytes + self._slab_filters.nbytes
         )
@@ -102,9 +101,7 @@ class DriftEstimator:
         self, now: float, position: Doubles, image: WindowImage, planes: Records, matches: Records
     ) -> None:
         self._track_slab(now, position, planes, matches)
-        self.residual_count += _test_anchors(
-            self._anchors, now, position, image, self._log_likelihoods
-        )
+        _test_anchors(self._anchors, now, position, image, self._log_likelihoods)
         _compute_posterior(self._log_likelihoods, self._posterior)
         self._posterior /= self._posterior.sum()
         self._frame_count += 1
@@ -221,9 +218,8 @@ def _test_anchors(
     position: Doubles,
     image: WindowImage,
     log_likelihoods: Floats,
-) -> int:
-    """Add the residual of the oldest visible anchor along each axis, and return their count."""
-    count = 0
+) -> None:
+    """Add the residual of the oldest visible anchor along each axis."""
     for axis in range(3):
         best, age_s, residual_m = -1, 0.0, 0.0
         for index, anchor in enumerate(anchors):
@@ -233,7 +229,7 @@ def _test_anchors(
                     best, age_s, residual_m = index, now - anchor["seen_s"], distance_m
         if best < 0:
             continue
-        anchor, count = anchors[best], count + 1
+        anchor = anchors[best]
         anchor["due_s"] = now + age_s
         square_lever_m2 = _measure_square_lever(anchor["position"] - position, anchor["normal"])
         square_lever_m2 += anchor["square_lever_m2"]
@@ -244,7 +240,6 @@ def _test_anchors(
                 )
                 density = _compute_density(residual_m, variance)
                 log_likelihoods[axis, i, j] += _WEIGHT * math.log(density + _OUTLIER_DENSITY)
-    return count
 
 
 @compile_kernel

@@ -29,6 +29,8 @@ _FRAME_COST: Final = 0.3
 _MAX_FRAME_SCORE: Final = 4.0
 _MIN_SCORE: Final = 9.0
 """Log-likelihood ratios of a turn against none. A suspicion takes three frames."""
+_REFUTING_RATIO: Final = -3.0
+"""A frame with a lower log-likelihood ratio precedes the turn. Columns alone seldom give one."""
 _GATE: Final = 2.5
 """In standard deviations."""
 _MAX_HEADING_COUNT: Final = 6
@@ -60,11 +62,12 @@ class HeadingCheck:
         self._headings = np.zeros(0, _HEADING_DTYPE)
         self._scores = np.zeros(len(_TURNS_RAD))
         self._agreeing_share = 1.0
-        self._agreed_s = -math.inf
+        self._refuted_s = np.zeros(len(_TURNS_RAD))
+        """For each turn, the time of the last frame that refuted it."""
         self._suspected_wall = 0.0, 0.0
         """The azimuth and the variance of the wall that completed the suspicion."""
         self.suspected_s: float | None = None
-        """While a turn is suspected, the time of the last frame that showed none."""
+        """While a turn is suspected, the time of the last frame that refuted it."""
 
     @property
     def is_alert(self) -> bool:
@@ -83,12 +86,12 @@ class HeadingCheck:
         variances = _VARIANCE_FACTOR * walls["azimuth_variance"] + _ROUGHNESS_RAD**2 + tilt_rad**2
         self._update_scores(now, azimuths, variances)
         if self.suspected_s is None and self._scores.max() > _MIN_SCORE:
-            self.suspected_s = self._agreed_s
+            self.suspected_s = float(self._refuted_s[self._scores.argmax()])
             self._suspected_wall = float(azimuths[variances.argmin()]), float(variances.min())
         elif not self.is_alert:
             if self.suspected_s is not None:  # That wall is truly at another angle.
                 self._add_heading(now, *self._suspected_wall, _MIN_SIGHTING_COUNT)
-            self.suspected_s, self._agreed_s = None, now
+            self.suspected_s = None
             self._update_headings(now, azimuths, variances)
 
     def _compute_variances(self, now: float, headings: Records, variances: Doubles) -> Doubles:
@@ -99,6 +102,7 @@ class HeadingCheck:
     def _update_scores(self, now: float, azimuths: Doubles, variances: Doubles) -> None:
         headings = self._headings[self._headings["count"] >= _MIN_SIGHTING_COUNT]
         if not len(headings) or self._agreeing_share < _MIN_AGREEING_SHARE:
+            self._refuted_s[:] = now  # The headings that these frames teach include any turn.
             return
         variances = self._compute_variances(now, headings, variances)
         turns_rad = np.append(0, _TURNS_RAD)[:, None, None]
@@ -107,6 +111,7 @@ class HeadingCheck:
         likelihoods = np.log(densities.max(axis=2) + _OUTLIER_DENSITY).sum(axis=1)
         ratios = np.minimum(likelihoods[1:] - likelihoods[0] - _FRAME_COST, _MAX_FRAME_SCORE)
         self._scores = (self._scores + ratios).clip(0, _MIN_SCORE + _MAX_FRAME_SCORE)
+        self._refuted_s[ratios < _REFUTING_RATIO] = now
 
     def _update_headings(self, now: float, azimuths: Doubles, variances: Doubles) -> None:
         headings = self._headings

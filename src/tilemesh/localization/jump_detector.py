@@ -24,10 +24,14 @@ _MAX_LEARNED_SPEED_M_S: Final = 5.0
 _MIN_DIVERGENCE_M: Final = 2.0
 """Above the steps within a burst of frames, whose intervals are near 0."""
 _MIN_TRACKING_INTERVAL_S: Final = 0.25
+_MAX_TRACKING_INTERVAL_S: Final = 0.5
+"""A longer one is a stall of the node."""
 _GAP_FACTOR: Final = 1.5
 """Of the median interval between frames."""
 _MAX_STEP_CHANGE_M: Final = 0.8
 """A jump against the direction of flight changes the step without making it longer."""
+_MIN_DENSE_PIXEL_COUNT: Final = 24 * 18
+"""Sparser rays miss stairs, and the conflicts that follow would confirm a reversal as a jump."""
 
 
 class JumpDetector:
@@ -37,6 +41,8 @@ class JumpDetector:
         """`verify_jump` returns whether a frame's depths confirm a jump, or None if undecided."""
         self._speed_m_s, self._verify_jump = speed_m_s, verify_jump
         self._position = self._step = self._jump = self._total_jump = np.zeros(3)
+        self._step_before_change: Doubles | None = None
+        """Set if the last step differs from it by over `_MAX_STEP_CHANGE_M`."""
         self._rotation = np.zeros((3, 3))
         self._frame_s, self._interval_s = -math.inf, math.inf
         self._lag_m = 0.0
@@ -49,6 +55,8 @@ class JumpDetector:
         self._tracked: tuple[float, Doubles] | None = None
         """The time and value of the latest change of the odometry's current position."""
         self._tracked_velocity = self._tracked_jump = np.zeros(3)
+        self._stall_s = 0.0
+        """The stall before the tracked position, which may have been measured at its start."""
         self.pending_jump: Doubles | None = None
         """A suspected jump that the next frame decides. Until then the pose is unknown."""
         self.has_diverged = False
@@ -64,11 +72,13 @@ class JumpDetector:
             return
         jump = step - self._tracked_velocity * interval_s
         # Even a reversal of the flight changes the step by less.
-        if math.hypot(*jump.tolist()) > 2 * (self._speed_m_s * interval_s + _MARGIN_M):
+        reach_m = self._speed_m_s * (interval_s + self._stall_s)
+        if math.hypot(*jump.tolist()) > 2 * (reach_m + _MARGIN_M):
             self._tracked_jump = self._tracked_jump + jump
         else:
-            self._tracked_velocity = step / interval_s
+            self._tracked_velocity = _limit_length(step / interval_s, self._speed_m_s)
         self._tracked = now, position
+        self._stall_s = max(interval_s - _MAX_TRACKING_INTERVAL_S, 0.0)
 
     def measure_jump(
         self, now: float, frame: SensorFrame, current_position: Vector | None
@@ -88,13 +98,20 @@ class JumpDetector:
         median_interval_s = statistics.median(self._intervals_s)
         is_long = math.hypot(*step.tolist()) > self._speed_m_s * median_interval_s + _MARGIN_M
         is_gap = interval_s > _GAP_FACTOR * median_interval_s
-        is_abrupt = math.dist(step, self._step) > _MAX_STEP_CHANGE_M
+        is_abrupt = self._check_step_change(step, frame.depth.size)
+        # The last frame may have been exposed before a stall that delayed its delivery.
+        stall_s = self._interval_s - median_interval_s if self._interval_s < math.inf else 0.0
+        flight_s = max(interval_s + stall_s, interval_s, self._interval_s, median_interval_s)
         jump = self._take_tracked_jump(now, position, current_position)
         if jump is None or was_pending or not is_gap or self._verify_jump(frame, jump) is False:
-            jump = self._classify_step(frame, step, max(interval_s, self._interval_s))
+            jump = self._classify_step(frame, step, flight_s)
+        if flight_s > _GAP_FACTOR * median_interval_s:
+            # `_step` predicts the next step, which spans no gap.
+            self._step = _limit_length(self._step, self._speed_m_s * median_interval_s)
         self.may_hide_jump = is_gap or was_pending or ((is_long or is_abrupt) and jump is None)
         self.may_hide_jump &= self._speed_m_s < math.inf
         if jump is not None:
+            self._step_before_change = None
             self._total_jump = self._total_jump + jump
             self._excesses_m[-2 if was_pending else -1] = 0.0  # A jump is no sample of the noise.
         if current_position is not None:  # It may or may not share the frames' jumps.
@@ -105,6 +122,18 @@ class JumpDetector:
         self._position, self._rotation = position, frame.rotation.copy()
         self._frame_s, self._interval_s = now, interval_s
         return jump
+
+    def _check_step_change(self, step: Doubles, pixel_count: int) -> bool:
+        """Return whether a change of the step may be a jump, and not a reversal of the flight.
+
+        A sparse sensor waits for the next step, in which only a jump restores the earlier velocity.
+        """
+        is_changed = math.dist(step, self._step) > _MAX_STEP_CHANGE_M
+        if pixel_count >= _MIN_DENSE_PIXEL_COUNT:
+            return is_changed
+        before = self._step_before_change
+        self._step_before_change = self._step if is_changed else None
+        return before is not None and math.dist(step, before) < math.dist(step, self._step)
 
     def _take_tracked_jump(
         self, now: float, position: Doubles, current_position: Vector | None
@@ -171,3 +200,8 @@ class JumpDetector:
                 self._speed_m_s = max(self._speed_m_s, speed_m_s)
         self._step = step
         return None
+
+
+def _limit_length(vector: Doubles, max_length: float) -> Doubles:
+    length = math.hypot(*vector.tolist())
+    return vector * (max_length / length) if length > max_length else vector

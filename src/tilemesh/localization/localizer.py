@@ -147,6 +147,8 @@ class Localizer:
         self._wrong_motion_count = 0
         self._doubt_s = self._query_s = math.inf
         """The first and the latest discontinuity since the pose was last verified."""
+        self._is_error_undated = False
+        """Only conflicts have shown the error, so it may be older than `_doubt_s`."""
         self.trusted_s = -math.inf
         """Before the latest discontinuity, the pose was right until this time."""
         self.shift_count = 0
@@ -375,7 +377,7 @@ class Localizer:
         )
         self._verifier, self._doubt_s, self._start = None, math.inf, "surveyed"
         self.is_lost, self._wrong_motion_count, self._suspected_jump = False, 0, None
-        self._is_turn_suspected = False
+        self._is_turn_suspected = self._is_error_undated = False
         self._clear_conflicts()
 
     def _handle_wrong_motion(self, now: float, trusted_s: float) -> None:
@@ -391,7 +393,7 @@ class Localizer:
         if self._position is None:
             self._position, self._frame_s = position, now
             if self._verifier and self._start == "placed":
-                self._verifier.anchor = position
+                self._verifier.anchor, self._verifier.is_placed = position, True
         step, drift_m = position - self._position, _DRIFT_MARGIN * self._drift.drift_m
         jitter_m, tilt_rad = map(max, _MIN_NOISE, self._drift.estimate_noise())
         self._motion_check.noise = jitter_m, tilt_rad
@@ -513,6 +515,7 @@ class Localizer:
         if not self.is_lost and sum(scores) >= _LOST_SCORE:
             # Only a discontinuity dates the error. A conflict alone can have an old cause.
             dated_s = -math.inf if self.is_verified else self._conflict_s - _MAX_DETECTION_DELAY_S
+            self._is_error_undated = self.is_verified
             self.is_lost = True
             self._start_verification(self._conflict_s, dated_s)
         if not self.is_lost and (not any(scores) or self._frame_s > self._timeout_s):
@@ -543,7 +546,8 @@ class Localizer:
         is_anchored = self._start == "surveyed" or (is_exact and self._start == "restart")
         self.shift_count += match.is_moved or not self._was_always_right
         is_displaced = match.is_moved and self._doubt_s > -math.inf
-        self.displacement = Displacement(self._doubt_s, match.shift) if is_displaced else None
+        start_s = -math.inf if self._is_error_undated else self._doubt_s
+        self.displacement = Displacement(start_s, match.shift) if is_displaced else None
         self._end_verification()
         if match.is_moved or self._heading_check.is_alert:
             self._heading_check.clear_headings()

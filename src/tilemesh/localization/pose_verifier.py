@@ -1,8 +1,8 @@
 """Decides when the map has confirmed an unverified pose, and which tiles that needs.
 
-Planes give a candidate. Unless it is the odometry's own pose, the frames that follow its match must
-give the same pose by themselves. Then the depth images must not contradict the map at that pose,
-and must tell it from its rivals.
+Planes give a candidate. Unless it is the odometry's own pose, and that is more than a rough
+placement, the frames that follow its match must give the same pose by themselves. Then the depth
+images must not contradict the map at that pose, and must tell it from its rivals.
 
 An error from before a restart may end at a later discontinuity. So the points between the two
 need a match of their own, or else their samples are discarded.
@@ -59,6 +59,8 @@ class PoseVerifier:
         """`anchor` is the last position that was verified or roughly placed, if there is one."""
         self._grid, self._charge_operations = grid, charge_operations
         self._levels_m, self.anchor = levels_m, anchor
+        self.is_placed = False
+        """Whether the odometry starts from a rough placement, so that it is expected to be off."""
         self._views: dict[int, TileView] = {}
         self._rival_views: dict[int, TileView] = {}
         """Of the rivals' tiles, which no search uses."""
@@ -153,7 +155,8 @@ class PoseVerifier:
             self.unmatched_span_count -= 1
         if (shift := relocalization.search_pose(reference, points)) is None:
             return None
-        if is_moved := not relocalization.is_unmoved(shift):
+        is_moved = not relocalization.is_unmoved(shift)
+        if is_moved or self.is_placed:
             if not (self._candidate and relocalization.is_same_pose(shift, self._candidate[1])):
                 self._candidate = frame_s, shift
             later_points = points[points["seen_s"] > np.float32(self._candidate[0])]

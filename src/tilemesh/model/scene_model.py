@@ -436,6 +436,10 @@ class SceneModel:
             reports.decode_findings(findings := b"" if data == reports.EMPTY_SECTION else data)
         return TileView(view.quality, codes, appearance, thin_cells, verification, findings)
 
+    def decode_geometry(self, data: bytes, quality: Quality) -> TileView:
+        """Decode only the cells and the surface of a whole view. Its appearance takes longer."""
+        return self.decode_view(split_sections(data, Section).get(Section.GEOMETRY, b""), quality)
+
     def measure_gain(self, view: TileView, reference: TileView | None) -> float:
         """Return the nominal m2 of new or corrected surface for a reader that holds `reference`."""
         self._charge_operations(100 * view.codes.site_count + 8 * SITE_COUNT)

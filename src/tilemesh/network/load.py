@@ -33,14 +33,19 @@ def compute_load_factor(load: float) -> float:
     return 1 + (_BUSY_FACTOR - 1) * min(1.0, load / _STRETCH_LOAD) ** 2
 
 
+def compute_slow_radio_factor(radio: RadioSpec) -> float:
+    """Return how much very long frames stretch retries and timeouts: 1 or more."""
+    frame_time_s = radio.frame_bytes / radio.bytes_per_s
+    return min(_MAX_RETRY_FACTOR, max(1.0, frame_time_s / _SLOW_FRAME_S))
+
+
 class LoadMeter:
     def __init__(self, now: float, radio: RadioSpec) -> None:
         self.load = 0.0
         """The busy share of this radio without the idle classes, or of its channels if higher."""
         self.contention = 0.0
         """From 0 to 1: how far fewer frames outweigh less latency. 0 where no frames collide."""
-        frame_time_s = radio.frame_bytes / radio.bytes_per_s
-        self._min_retry_factor = min(_MAX_RETRY_FACTOR, max(1.0, frame_time_s / _SLOW_FRAME_S))
+        self._min_retry_factor = compute_slow_radio_factor(radio)
         self.retry_factor = self._min_retry_factor
         """Stretches retries and queries on a slow radio, and while the channel is saturated."""
         self.idle_class_at = now

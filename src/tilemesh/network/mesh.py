@@ -62,7 +62,7 @@ class Neighbour(NamedTuple):
     """The smoothed signal strength, as a radio distance."""
     cost: float
     """Of this link, in good hops."""
-    heard_s: float
+    received_at: float
     tablet_cost: float
     """From it to its nearest tablet."""
     is_search_blocked: bool

@@ -162,6 +162,10 @@ class Platform(Protocol):
         """Whether this boot of a tablet started the launch, so that it has no predecessor."""
 
     @property
+    def follows_unmeasured_outage(self) -> bool:
+        """Whether no clock of the launch kept running before this boot, so time may be missing."""
+
+    @property
     def waited_s(self) -> float:
         """How long the driver, and so its odometry, had been running before this boot."""
 

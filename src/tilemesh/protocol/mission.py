@@ -105,6 +105,8 @@ class Sortie(msgspec.Struct, frozen=True):
     briefing: Briefing = Briefing()
     region: tuple[Vector, Vector] | None = None
     """The lowest and the highest corner of the box to which the sortie is limited."""
+    earlier_numbers: tuple[int, ...] = ()
+    """Of the earlier sorties that have logs."""
 
     @property
     def launch_s(self) -> float:

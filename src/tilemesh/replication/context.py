@@ -44,7 +44,7 @@ class ReplicaContext:
         self.mesh = mesh
         self.random = platform.random
         self.timers = RequestTimers(mesh)
-        self.detector = FailureDetector(mesh, self.timers)
+        self.detector = FailureDetector(mesh, self.timers, self.plan.radio)
         self.nonce = platform.boot_id
         self.counters: Counter[str] = Counter()
         self.can_store = True

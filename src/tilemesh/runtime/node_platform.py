@@ -55,6 +55,7 @@ class NodePlatform:
         self.random = random.Random(seed)
         self.boot_id = self.random.getrandbits(32)
         self.is_launch_boot, self.waited_s = False, 0.0
+        self.follows_unmeasured_outage = False
         self.now = 0.0
         """The mission time at which the current call started."""
         self.operation_count = 0

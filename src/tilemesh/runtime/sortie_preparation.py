@@ -25,6 +25,9 @@ from tilemesh.replication.checkpoint.records import (
 )
 from tilemesh.replication.checkpoint.selection import select_checkpoint, select_most_advanced
 from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.replication.registers.holder import load_writes
+from tilemesh.replication.registers.membership import create_initial_configurations
+from tilemesh.replication.registers.writes import Write
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.disk import SqliteDisk, open_node_file
 from tilemesh.runtime.mission import Mission
@@ -89,6 +92,14 @@ def prepare_tablets(mission: Mission, rebuilt: Mapping[int, list[RebuiltTile]], 
     for node_id, tiles in rebuilt.items():
         with _open_tablet_disk(mission, node_id) as disk:
             prepare_tablet(disk, node_id, mission.get_node_plan(node_id, now), tiles, now)
+
+
+def load_registers(mission: Mission, writes: Collection[Write]) -> None:
+    """Put `writes` on the sortie's first holders, from which every tablet then reads them."""
+    for node_id in create_initial_configurations(mission.plan)[0].members if writes else ():
+        with closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=False)) as disk:
+            load_writes(disk.database, sorted(writes))
+            disk.sync()
 
 
 def _open_tablet_disk(mission: Mission, node_id: int) -> closing[SqliteDisk]:

@@ -19,11 +19,13 @@ from msgspec.structs import replace
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.archive.disk_import import import_replica_logs
 from tilemesh.replication.archive.store import Archive
+from tilemesh.replication.registers.holder import read_stored_writes
+from tilemesh.replication.registers.writes import Write, is_operator_state
 from tilemesh.runtime.disk import open_node_file
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.records import RunRecord, ShutdownRecord
-from tilemesh.runtime.sortie_preparation import prepare_sortie, prepare_tablets
+from tilemesh.runtime.sortie_preparation import load_registers, prepare_sortie, prepare_tablets
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
@@ -53,11 +55,12 @@ def fly_sorties(
         mission.destroyed_names = {n for f in record.faults if f.kind == "destroy" for n in f.nodes}
         mission.destroyed_names |= {collision.node for collision in record.collisions}
         try:
-            _import_disks(mission, earlier.plan, record.shutdowns)
+            writes = _import_disks(mission, earlier.plan, record.shutdowns)
             plan, tablet_ids = mission.plan, _list_running_tablets(mission)
             source_ids = [n for n in tablet_ids if plan.get_start_position(n) == plan.entrance]
             load_s = mission.start_s - earlier.world.launch.idle_s
             rebuilt = prepare_sortie(mission, tablet_ids, source_ids, load_s=load_s)
+            load_registers(mission, writes)
             prepare_tablets(mission, rebuilt, mission.start_s)
             mission.directory.write_plan(mission.plan)
         except KeyboardInterrupt:
@@ -82,8 +85,12 @@ def _list_running_tablets(mission: Mission) -> list[int]:
 
 def _import_disks(
     mission: Mission, earlier_plan: MissionPlan, shutdowns: Sequence[ShutdownRecord]
-) -> None:
-    """Each tablet reads the last sortie's replicas that have landed at its entrance."""
+) -> set[Write]:
+    """Each tablet reads the last sortie's replicas that have landed at its entrance.
+
+    Return the operator's writes on those disks, which a lost tablet may have saved.
+    """
+    writes = set[Write]()
     replica_names = earlier_plan.list_names(earlier_plan.replica_ids)
     for tablet_id in _list_running_tablets(mission):
         open_file = partial(open_node_file, mission.get_database_path(tablet_id))
@@ -95,8 +102,10 @@ def _import_disks(
                 try:
                     with closing(mission.directory.open_database(item.node)) as database:
                         import_replica_logs(archive, database)
+                        writes.update(read_stored_writes(database))
                 except sqlite3.DatabaseError as error:
                     _logger.warning("Cannot read the disk of %s: %s", item.node, error)
+    return {write for write in writes if is_operator_state(write.key)}
 
 
 def join_records(earlier: RunRecord, later: RunRecord) -> RunRecord:

@@ -41,6 +41,8 @@ def list_launches(scenario: Scenario) -> list[Launch]:
     for number, section in enumerate(sections):
         at_s, swarm = section.at_s, replace(first, drones=section.drones, replicas=section.replicas)
         sortie = Sortie(number, at_s, drone_offset, first_epoch, region=section.region)
+        earlier_numbers = (item.sortie.number for item in launches if item.sortie.has_logs)
+        sortie = replace(sortie, earlier_numbers=tuple(earlier_numbers))
         if at_s < busy_until_s:
             start_s = math.ceil(busy_until_s) if busy_until_s < math.inf else math.inf
             start_s += _LOAD_S_PER_REPLICA * swarm.requested_replica_count

@@ -38,6 +38,7 @@ from tilemesh.runtime.disk import quarantine_database, sync_path
 from tilemesh.runtime.node_files import ANNOTATIONS_FORMAT as FORMAT
 from tilemesh.viewer import annotation_migration as migration
 from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
+from tilemesh.viewer.sortie_coverage import SortieCoverage
 
 _SKIPPED_NUMBER_COUNT: Final = 1000
 """Damage may hide the highest numbers, so the next one is this far beyond those that remain."""
@@ -52,6 +53,7 @@ class Settings(msgspec.Struct):
     saved_ids: frozenset[bytes] = frozenset()
     """Of the writes that a quorum has confirmed."""
     number_pool: NumberPool = msgspec.field(default_factory=NumberPool)
+    coverage: SortieCoverage = msgspec.field(default_factory=SortieCoverage)
 
 
 class Content(NamedTuple):
@@ -226,4 +228,5 @@ def _salvage_content(database: sqlite3.Connection) -> Content:
             _read_plain_rows(damaged, content)
     last_number = max(content.settings.min_id, find_last_number(content.registers))
     content.settings.min_id = last_number + _SKIPPED_NUMBER_COUNT
+    content.settings.coverage.covered_numbers = frozenset()
     return content

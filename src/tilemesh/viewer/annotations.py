@@ -1,6 +1,7 @@
 """The operator's markers, region, coordinates and recoveries. A write is on disk on return."""
 
 import dataclasses
+import math
 import random
 import secrets
 import time
@@ -28,10 +29,12 @@ from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
 from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
 from tilemesh.viewer.priority_register import REGION_KEY, decode_regions, encode_region
 from tilemesh.viewer.site_register import SITE_KEY, encode_georeference, list_georeferences
+from tilemesh.viewer.sortie_coverage import SortieSchedule, select_confirmable_ids
 
 MAX_MARKER_COUNT: Final = 1000
 DATABASE_NAME: Final = ANNOTATIONS_NAME
 _REVISION_SKIP_RANGE: Final = (1000, 2**22)
+_ONLY_SORTIE: Final = SortieSchedule()
 
 
 class MarkerList(NamedTuple):
@@ -39,6 +42,12 @@ class MarkerList(NamedTuple):
     uncopied_ids: list[int]
     """Of the markers whose current revision no quorum has confirmed."""
     is_damaged: bool
+    missing_sorties: list[int]
+    """The numbers of the earlier sorties of which the file may lack saved writes."""
+
+    @property
+    def may_be_partial(self) -> bool:
+        return self.is_damaged or bool(self.missing_sorties)
 
 
 class RevisionConflictError(Exception):
@@ -47,6 +56,10 @@ class RevisionConflictError(Exception):
         self.marker = marker
         self.earlier_texts = earlier_texts
         """Of the revisions after the request's, as far as this process has replaced them."""
+
+
+class AmbiguousIdError(Exception):
+    """Two tablets gave the id to different markers, so a request may mean either."""
 
 
 class DeletedMarkerError(Exception):
@@ -73,7 +86,7 @@ class AnnotationStore:
         tablet_directory: Path,
         mission_id: str | None = None,
         boot_id: int | None = None,
-        sortie_number: int = 0,
+        schedule: SortieSchedule = _ONLY_SORTIE,
     ) -> None:
         """Every method raises `ForeignDataError` if the file is not of `mission_id`.
 
@@ -82,7 +95,7 @@ class AnnotationStore:
         """
         self.directory = tablet_directory
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
-        self._boot_id, self._min_number = boot_id, SORTIE_NUMBER_COUNT * sortie_number
+        self._boot_id, self._schedule = boot_id, schedule
         self._generator = random.Random()
         self._writer = Writer(self._generator)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
@@ -99,7 +112,13 @@ class AnnotationStore:
             [marker for _, marker in entries],
             [m.id for key, m in entries if not registers.get_siblings(key).keys() <= saved_ids],
             content.needs_repair or self._file.was_repaired(),
+            self._list_missing_sorties(content),
         )
+
+    def accept_missing_sortie(self, number: int) -> None:
+        """Stop reporting that writes of that sortie may be missing, here and on other tablets."""
+        with self._file.edit_content() as content:
+            content.settings.coverage.covered_numbers |= {number}
 
     def read_entry(self, marker_id: int) -> MarkerEntry | None:
         """Return the register of a marker, even if it is deleted."""
@@ -167,16 +186,17 @@ class AnnotationStore:
         return self._file.read_content().registers.writes
 
     def merge_writes(
-        self, writes: Iterable[Write], saved_ids: Set[bytes] = frozenset(), *, is_read: bool = True
+        self, writes: Iterable[Write], saved_ids: Set[bytes] = frozenset(), read_at: float = 0.0
     ) -> Mapping[bytes, Write]:
         """Store `writes` and `saved_ids`, number the markers, and return all writes by id.
 
-        Until `is_read`, other boots' numbers may be unknown, so none is claimed.
+        The arguments are those of one `ClientState`. Until its first complete read, other boots'
+        numbers may be unknown, so none is claimed.
         """
         writes, content = list(writes), self._file.read_content()
-        if self._merge_content(content, writes, saved_ids, is_read) or content.needs_repair:
+        if self._merge_content(content, writes, saved_ids, read_at) or content.needs_repair:
             with self._file.edit_content() as content:
-                self._merge_content(content, writes, saved_ids, is_read)
+                self._merge_content(content, writes, saved_ids, read_at)
         return content.registers.writes
 
     def read_priority_region(self) -> PriorityRegion | None:
@@ -236,6 +256,13 @@ class AnnotationStore:
         with self._file.edit_content() as content:
             content.settings.recovery_ids = sorted({*content.settings.recovery_ids, recovery_id})
 
+    def _list_missing_sorties(self, content: Content) -> list[int]:
+        """Until a boot's first exchange, the file does not know which sorties had holders."""
+        coverage, number = content.settings.coverage, self._schedule.number
+        if self._boot_id is not None and coverage.sortie_number != number:
+            return sorted(set(range(number)) - coverage.covered_numbers)
+        return coverage.list_missing_numbers()
+
     def _get_saved_ids(self, content: Content) -> Set[bytes]:
         if self._boot_id is None:
             return content.registers.writes.keys()
@@ -264,20 +291,22 @@ class AnnotationStore:
         return self._get_number_pool(content).pop_number()
 
     def _merge_content(
-        self, content: Content, writes: list[Write], saved_ids: Set[bytes], is_read: bool
+        self, content: Content, writes: list[Write], saved_ids: Set[bytes], read_at: float
     ) -> bool:
         """Return whether `content` has changed."""
         registers, settings = content.registers, content.settings
         previous = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
         for write in writes:
             markers.merge_write(registers, write)
-        settings.saved_ids = settings.saved_ids.union(saved_ids).intersection(registers.writes)
+        confirmed_ids = select_confirmable_ids(registers, self._schedule.number, saved_ids)
+        settings.saved_ids = settings.saved_ids.union(confirmed_ids).intersection(registers.writes)
         if self._boot_id is not None:
+            settings.coverage.exchange_certificates(self._schedule, registers, saved_ids, read_at)
             self._get_number_pool(content).settle_claims(registers, saved_ids)
         unnumbered_count = self._number_markers(content)
-        if self._boot_id is not None and is_read:
+        if self._boot_id is not None and read_at > -math.inf:
             pool = self._get_number_pool(content)
-            min_number = max(settings.min_id, self._min_number)
+            min_number = max(settings.min_id, SORTIE_NUMBER_COUNT * self._schedule.number)
             pool.claim_blocks(registers, unnumbered_count, min_number, self._generator)
         current = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
         return current != previous
@@ -301,15 +330,23 @@ class AnnotationStore:
     ) -> list[Write]:
         """Delete it if `changes` is None. Raises RevisionConflictError for an unseen version."""
         with self._file.edit_content() as content:
+            if marker_id in markers.find_ambiguous_ids(content.registers):
+                raise AmbiguousIdError(
+                    f"two markers were given the id {marker_id}; list them again for their new ids"
+                )
             entry = self._find_entry(content, marker_id)
             if not (entry and entry.marker and entry.value.content):
                 siblings = content.registers.get_siblings(entry.key) if entry else {}
                 return list(siblings.values()) if changes is None else []
             self._check_revision(entry.marker, revision, resolves_conflicts)
             self._replaced_markers.append(entry.marker)
+            fields = None if changes is None else entry.value.content._replace(**changes)
             value = msgspec.structs.replace(
                 entry.value,
-                content=None if changes is None else entry.value.content._replace(**changes),
+                content=fields,
+                coauthors=markers.list_coauthors(
+                    entry.marker, fields.text if fields else "", author
+                ),
                 written_at=int(time.time()),
                 author=author,
             )

@@ -1,22 +1,27 @@
 """Assembles the API and the static page, and serves them."""
 
 import dataclasses
+import gc
+import os
 import socket
 import sqlite3
+import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from importlib.metadata import version
 from pathlib import Path
+from typing import Final
 
 import uvicorn
 from fastapi import FastAPI, Request
 from fastapi.exceptions import RequestValidationError
+from fastapi.middleware.gzip import GZipMiddleware
 from fastapi.responses import JSONResponse
 from fastapi.staticfiles import StaticFiles
 
 from tilemesh.viewer.access import AccessMiddleware
-from tilemesh.viewer.annotations import DeletedMarkerError, RevisionConflictError
+from tilemesh.viewer.annotations import AmbiguousIdError, DeletedMarkerError, RevisionConflictError
 from tilemesh.viewer.api import (
     annotations,
     changes,
@@ -37,6 +42,11 @@ from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, open_listener
 from tilemesh.viewer.server import read_run_id
 from tilemesh.viewer.tablet_map import TabletMap
+
+_MAX_PLAN_SLOT_COUNT: Final = 4
+"""More would only wait for the GIL."""
+_SWITCH_INTERVAL_S: Final = 0.0005
+"""A plan takes the GIL back after each of 200 kernels, and waits this long whenever it is held."""
 
 
 def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | None) -> FastAPI:
@@ -68,7 +78,8 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
     ):
         app.include_router(module.router, prefix="/api")
     app.mount("/", StaticFiles(directory=Path(__file__).with_name("static"), html=True))
-    app.add_middleware(BatchingMiddleware)
+    app.add_middleware(GZipMiddleware, compresslevel=1)  # Once for each batch.
+    app.add_middleware(BatchingMiddleware, plan_slot_count=_count_plan_slots())
     app.add_middleware(AccessMiddleware, endpoint=endpoint)
 
     @app.exception_handler(RequestValidationError)
@@ -88,6 +99,10 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
             body["earlier_texts"] = error.earlier_texts
         return JSONResponse(body, 409)
 
+    @app.exception_handler(AmbiguousIdError)
+    def describe_ambiguous_id(_: Request, error: AmbiguousIdError) -> JSONResponse:
+        return JSONResponse({"detail": str(error)}, 404)
+
     @app.exception_handler(DeletedMarkerError)
     def describe_deletion(_: Request, error: DeletedMarkerError) -> JSONResponse:
         return JSONResponse({"detail": str(error)}, 410)
@@ -97,6 +112,11 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         return JSONResponse({"detail": f"the tablet's storage failed: {error}"}, 503)
 
     return app
+
+
+def _count_plan_slots() -> int:
+    cores = os.sched_getaffinity(0) if hasattr(os, "sched_getaffinity") else None
+    return min(max(len(cores) if cores else os.cpu_count() or 1, 2), _MAX_PLAN_SLOT_COUNT)
 
 
 @contextmanager
@@ -119,8 +139,14 @@ def open_server(
     )
     with open_listener(endpoint.host, endpoint.port) as listener:
         tablet_map.warm_entrance_floor()
-        threading.Thread(target=tablet_map.warm_caches, daemon=True).start()
+        sys.setswitchinterval(_SWITCH_INTERVAL_S)
+        threading.Thread(target=_warm_caches, args=(tablet_map,), daemon=True).start()
         yield uvicorn.Server(config), listener
+
+
+def _warm_caches(tablet_map: TabletMap) -> None:
+    tablet_map.warm_caches()
+    gc.freeze()  # A full collection of the modules and kernels stops all requests for 0.2 s.
 
 
 def serve_run(

@@ -21,6 +21,7 @@ from tilemesh.runtime.node_files import check_tablet_files
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, select_tablet
 
+MAX_MARKERS_AGE_S: Final = 20.0
 _INDEX_ERROR_CODES: Final = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _NO_INODE: Final = -1
 """Makes each read try to open the file in place of its copy."""
@@ -39,7 +40,7 @@ class Snapshot:
     is_fetching_markers: bool = False
     """At the newest record, whatever `t` is: markers have no history."""
     has_stale_markers: bool = False
-    """The live tablet has not heard a quorum of the markers' holders recently."""
+    """The tablet has not read a quorum of the markers' holders recently, or before it stopped."""
     lacks_damaged_views: bool = False
     """A tile is older or missing, since the view that it had at `t` may be a damaged one."""
     has_unverified_disk: bool = False
@@ -69,6 +70,9 @@ class Snapshot:
         """After a recovery, a tile without any delta has a version and a blank view too."""
         return remove_epoch(self.get_version(tile)) > 0
 
+    def list_mapped_tiles(self) -> set[int]:
+        return {tile for tile, view in self.views.items() if remove_epoch(view.version) > 0}
+
     def get_sequence(self, tile: int) -> int:
         view = self.views.get(tile)
         return view.sequence if view else 0
@@ -95,6 +99,12 @@ def find_tablet_directory(run_directory: Path, tablet: int | None = None) -> Pat
     check_model(directory, SceneModel(plan.merge_rule))
     check_tablet_files(directory, plan, name)
     return path.parent
+
+
+def _has_stale_markers(status: SwarmStatus) -> bool:
+    """No tablet saves a marker after the closing time."""
+    end_s = min(status.t, status.archive.closing_s if status.archive else math.inf)
+    return end_s - status.markers_read_at > MAX_MARKERS_AGE_S
 
 
 def _has_status(path: Path) -> bool:
@@ -152,6 +162,7 @@ class MapArchive:
                 self._newest_views,
                 status,
                 is_fetching_markers=bool(last_status and end_s < last_status.marker_deadline_s),
+                has_stale_markers=bool(last_status and _has_stale_markers(last_status)),
                 lacks_damaged_views=self._lacks_damaged_views(),
             )
 

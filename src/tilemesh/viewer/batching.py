@@ -1,17 +1,28 @@
 """Answers concurrent identical reads with one computation, so that many pages cost little more.
 
 A request joins only a batch that has not started. Its answer is therefore as recent as without
-batching, and no reader sees a version go back, as it could with a cache.
+batching, and no reader sees a version go back, as it could with a cache. Plans take turns on the
+cores, and a batch stays open until its turn: it then reads the newest map, for all who waited.
 """
 
 import asyncio
+import time
+from contextlib import nullcontext
 from dataclasses import dataclass, field
 from typing import Final
 
+from starlette.datastructures import Headers
 from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 _CONTENTION_DELAY_S: Final = 0.08
 """The pause between batches of overlapping requests. It leaves the GIL to routes and plans."""
+_BACKGROUND_PATHS: Final = ("/api/progress", "/api/changes", "/api/comparison", "/api/findings")
+"""Their answers take the whole map. The pause after each is a multiple of its duration."""
+_BACKGROUND_DELAY_FACTOR: Final = 2.0
+_MAX_DELAY_S: Final = 5.0
+
+_Key = tuple[str, bytes, str | None]
+"""A request's path, query and accepted encodings."""
 
 
 @dataclass
@@ -21,32 +32,38 @@ class _Batch:
 
 
 class BatchingMiddleware:
-    def __init__(self, app: ASGIApp) -> None:
+    def __init__(self, app: ASGIApp, plan_slot_count: int = 2) -> None:
         self._app = app
-        self._waiting_batches: dict[tuple[str, bytes], _Batch] = {}
-        self._workers: dict[tuple[str, bytes], asyncio.Task[None]] = {}
+        self._plan_slots = asyncio.Semaphore(plan_slot_count)
+        self._waiting_batches: dict[_Key, _Batch] = {}
+        self._workers: dict[_Key, asyncio.Task[None]] = {}
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
         if scope["method"] != "GET" or not scope["path"].startswith("/api/"):
             await self._app(scope, receive, send)
             return
-        url = scope["path"], scope["query_string"]
-        batch = self._waiting_batches.setdefault(url, _Batch())
+        key = scope["path"], scope["query_string"], Headers(scope=scope).get("accept-encoding")
+        batch = self._waiting_batches.setdefault(key, _Batch())
         batch.request_count += 1
-        if url not in self._workers:
-            self._workers[url] = asyncio.create_task(self._run_batches(url, scope))
+        if key not in self._workers:
+            self._workers[key] = asyncio.create_task(self._run_batches(key, scope))
         for message in await asyncio.shield(batch.response):
             await send(dict(message))
 
-    async def _run_batches(self, url: tuple[str, bytes], scope: Scope) -> None:
-        while batch := self._waiting_batches.pop(url, None):
-            try:
-                batch.response.set_result(await self._compute_response(scope))
-            except Exception as error:
-                batch.response.set_exception(error)
-            if batch.request_count > 1 or url in self._waiting_batches:
-                await asyncio.sleep(_CONTENTION_DELAY_S)
-        del self._workers[url]
+    async def _run_batches(self, key: _Key, scope: Scope) -> None:
+        slots = self._plan_slots if scope["path"].endswith("/plan") else nullcontext()
+        while key in self._waiting_batches:
+            async with slots:
+                batch, start_s = self._waiting_batches.pop(key), time.monotonic()
+                try:
+                    batch.response.set_result(await self._compute_response(scope))
+                except Exception as error:
+                    batch.response.set_exception(error)
+            if batch.request_count > 1 or key in self._waiting_batches:
+                factor = _BACKGROUND_DELAY_FACTOR * (scope["path"] in _BACKGROUND_PATHS)
+                delay_s = _CONTENTION_DELAY_S + factor * (time.monotonic() - start_s)
+                await asyncio.sleep(min(delay_s, _MAX_DELAY_S))
+        del self._workers[key]
 
     async def _compute_response(self, scope: Scope) -> list[Message]:
         messages: list[Message] = []

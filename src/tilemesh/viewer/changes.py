@@ -74,7 +74,7 @@ class ChangeLog:
         self._sequence = view.sequence
         history = self._histories[view.tile]
         if view.version >= history.version:
-            decoded = self._model.decode_view(view.data, view.quality)
+            decoded = self._model.decode_geometry(view.data, view.quality)
             if view.version > history.version:
                 state = history.states[-1][1].add_view(view.t, decoded, history.view)
                 history.states.append((view.t, state))

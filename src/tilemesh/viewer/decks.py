@@ -16,10 +16,10 @@ from scipy import ndimage
 from tilemesh.nodes.tablet.store import CellChange, ChangedCell
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS
 from tilemesh.viewer.floor_plan import (
-    WALKABLE_SPACES,
     FloorPlan,
     compute_floor_plan,
     mark_level_pixels,
+    mark_walkable,
 )
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, PIXELS_PER_CELL
@@ -97,10 +97,12 @@ def _iterate_level_surfaces(
             yield from _iterate_remnants(tops_m, is_fallen, pixel_m)
         if weights.sum() < min_count:
             continue
+        shares = ndimage.uniform_filter((weights > 0).astype(np.float32), size, mode="constant")
+        if not (is_center := shares >= _MIN_MAPPED_SHARE).any():
+            continue
         highest_m = ndimage.maximum_filter(np.where(is_top, tops_m, -np.inf), size)
         lowest_m = ndimage.minimum_filter(np.where(is_top, tops_m, np.inf), size)
-        shares = ndimage.uniform_filter((weights > 0).astype(np.float32), size, mode="constant")
-        is_center = (shares >= _MIN_MAPPED_SHARE) & (highest_m - lowest_m <= _MAX_RISE_M)
+        is_center &= highest_m - lowest_m <= _MAX_RISE_M
         labels = ndimage.label(ndimage.maximum_filter(is_center, size))[0]
         counts = np.bincount(labels.ravel(), weights.ravel())
         for label in np.flatnonzero(counts[1:] >= min_count) + 1:
@@ -128,9 +130,11 @@ def _measure_hidden_tops(volume: Volume, plan: FloorPlan, layer: int) -> NDArray
     codes = volume.crossings[:, :, layer]
     layers = layer + (codes[..., FLOOR] - 1.0) / CROSSING_STEPS
     tops_m = volume.grid.origin[2] + layers * volume.grid.cell_m
-    is_open = (volume.cells[:, :, layer + 1 : layer + 3] == CELL_FREE).any(axis=2)
+    is_open = np.zeros(volume.cells.shape[:2], bool)
+    for cells in np.moveaxis(volume.cells, 2, 0)[layer + 1 : layer + 3]:
+        is_open |= cells == CELL_FREE
     is_top = is_open.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
     is_top &= (codes[..., FLOOR] > 0) & (codes[..., IS_UNDERSIDE] == 0)
     offsets_m = (tops_m - plan.floor.level_m - plan.elevation_m).astype(np.float32)
-    is_shown = np.isin(plan.spaces, WALKABLE_SPACES) & mark_level_pixels(offsets_m)
+    is_shown = mark_walkable(plan.spaces) & mark_level_pixels(offsets_m)
     return np.where(is_top & ~is_shown, tops_m, np.nan)

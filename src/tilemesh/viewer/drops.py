@@ -11,10 +11,11 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
+from tilemesh.viewer.raster_filters import list_window
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, WALL_BOTTOM
-from tilemesh.viewer.volume import probe_floor
+from tilemesh.viewer.volume import has_cell, probe_floor
 
 MIN_DROP_M: Final = 0.5
 _DEEP_WALL_M: Final = 0.3
@@ -36,7 +37,7 @@ _MIN_WALLED_SHARE_IF_FREE: Final = 0.25
 _MIN_FREE_SHARE: Final = 0.8
 
 
-@compile_kernel(nogil=True)
+@compile_inner_kernel
 def is_drop(
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
@@ -60,8 +61,8 @@ def is_drop(
     has_bottom = not (math.isnan(surface) or math.isnan(_find_top(line, surface - 0.1, floor)))
     # A riser ends at the tread below, and the side of a hole continues under all its neighbours.
     lowest_floor, neighbor_count = floor, 0
-    for i in _list_window(x, 1, cells.shape[0]):
-        for j in _list_window(y, 1, cells.shape[1]):
+    for i in list_window(x, 1, cells.shape[0]):
+        for j in list_window(y, 1, cells.shape[1]):
             top = _find_top(crossings[i, j], floor - step, floor + step)
             if not math.isnan(top):
                 lowest_floor, neighbor_count = min(top, lowest_floor), neighbor_count + 1
@@ -73,7 +74,7 @@ def is_drop(
     )
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def _has_wall_below(line: NDArray[np.uint8], floor: float, depth_m: float, cell_m: float) -> bool:
     """Return whether a wall that faces the pixel of `line` reaches `depth_m` below `floor`.
 
@@ -93,32 +94,44 @@ def open_shafts(
     That surface can close the shaft. A wall of the storey below differs by its ceiling, or by the
     free cells from which it was seen, and the side of a ramp by the ground that continues under it.
     """
-    opened, step = crossings.copy(), MIN_DROP_M / cell_m
-    for x, y, z in np.ndindex(cells.shape):
-        if not crossings[x, y, z, FLOOR] or crossings[x, y, z, IS_UNDERSIDE]:
-            continue
-        line, floor = crossings[x, y], z + (crossings[x, y, z, FLOOR] - 1) / CROSSING_STEPS
-        if _has_wall_below(line, floor, 0.9 * MIN_DROP_M, cell_m):
-            first = max(int(floor - 3 * step), 0)
-            is_room = line[first:z, FLOOR].any()
-            for i in _list_window(x, _ROOM_PIXELS, cells.shape[0]):
-                for j in _list_window(y, _ROOM_PIXELS, cells.shape[1]):
-                    is_room |= (cells[i, j, first:z] == CELL_FREE).any()
-            ground_count = 0
-            for i in _list_window(x, 1, cells.shape[0]):
-                for j in _list_window(y, 1, cells.shape[1]):
-                    ground_count += not math.isnan(_find_top(crossings[i, j], first, floor - step))
-            if not is_room and ground_count <= _SHAFT_BOTTOM_PIXELS:
+    opened = crossings.copy()
+    for x, y in np.ndindex(cells.shape[:2]):
+        for z in range(cells.shape[2]):
+            is_top = crossings[x, y, z, FLOOR] and not crossings[x, y, z, IS_UNDERSIDE]
+            if is_top and _is_over_shaft(cells, crossings, x, y, z, cell_m):
                 opened[x, y, z, FLOOR] = 0
     return opened
 
 
-@compile_kernel(nogil=True)
-def _list_window(center: int, radius: int, size: int) -> range:
-    return range(max(center - radius, 0), min(center + radius + 1, size))
+@compile_inner_kernel
+def _is_over_shaft(
+    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, z: int, cell_m: float
+) -> bool:
+    line, step = crossings[x, y], MIN_DROP_M / cell_m
+    floor = z + (line[z, FLOOR] - 1) / CROSSING_STEPS
+    first = max(int(floor - 3 * step), 0)
+    if not _has_wall_below(line, floor, 0.9 * MIN_DROP_M, cell_m) or _has_surface(line, first, z):
+        return False
+    for i in list_window(x, _ROOM_PIXELS, cells.shape[0]):
+        for j in list_window(y, _ROOM_PIXELS, cells.shape[1]):
+            if has_cell(cells[i, j], first, z, CELL_FREE):
+                return False
+    ground_count = 0
+    for i in list_window(x, 1, cells.shape[0]):
+        for j in list_window(y, 1, cells.shape[1]):
+            ground_count += not math.isnan(_find_top(crossings[i, j], first, floor - step))
+    return ground_count <= _SHAFT_BOTTOM_PIXELS
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
+def _has_surface(line: NDArray[np.uint8], first: int, stop: int) -> bool:
+    is_found = False
+    for layer in range(first, min(stop, len(line))):
+        is_found |= line[layer, FLOOR] > 0
+    return is_found
+
+
+@compile_inline_kernel
 def _find_top(line: NDArray[np.uint8], low: float, high: float) -> float:
     """Return the highest surface that faces up between `low` and `high`, or NaN."""
     for layer in range(min(int(high), len(line) - 1), max(int(low), 0) - 1, -1):
@@ -128,7 +141,7 @@ def _find_top(line: NDArray[np.uint8], low: float, high: float) -> float:
     return math.nan
 
 
-@compile_kernel(nogil=True)
+@compile_inner_kernel
 def _has_unseen_gap(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], x: int, y: int, floor: float
 ) -> bool:
@@ -137,19 +150,20 @@ def _has_unseen_gap(
     The overhang can leave two pixels of a hole. Along a wall, rays miss a whole strip of pixels.
     """
     layer = int(floor + _FLOOR_REACH_CELLS)
-    ground, body = slice(max(int(floor) - 1, 0), layer + 3), slice(layer + 1, layer + 3)
-    if crossings[x, y, ground, FLOOR].any() or (cells[x, y, body] == CELL_OCCUPIED).any():
+    ground, body, stop = max(int(floor) - 1, 0), layer + 1, layer + 3
+    is_blocked = has_cell(cells[x, y], body, stop, CELL_OCCUPIED)
+    if is_blocked or _has_surface(crossings[x, y], ground, stop):
         return False
     gap_count, is_at_wall = 0, min(x, y, cells.shape[0] - 1 - x, cells.shape[1] - 1 - y) == 0
-    for i in _list_window(x, 1, cells.shape[0]):
-        for j in _list_window(y, 1, cells.shape[1]):
-            is_wall = bool((cells[i, j, body] == CELL_OCCUPIED).any())
+    for i in list_window(x, 1, cells.shape[0]):
+        for j in list_window(y, 1, cells.shape[1]):
+            is_wall = has_cell(cells[i, j], body, stop, CELL_OCCUPIED)
             is_at_wall |= is_wall
-            gap_count += not (is_wall or crossings[i, j, ground, FLOOR].any())
+            gap_count += not (is_wall or _has_surface(crossings[i, j], ground, stop))
     return gap_count > (3 if is_at_wall else 1)
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def _has_wall(line: NDArray[np.uint8], low: float, high: float) -> bool:
     """Return whether a wall faces the pixel below `high`, in the cell of `low` or above."""
     for layer in range(max(int(low), 0), min(int(high) + 1, len(line))):
@@ -172,8 +186,8 @@ def mark_rims(
     for x, y in np.ndindex(floors.shape):
         if math.isnan(floors[x, y]):
             continue
-        for i in _list_window(x, 1, floors.shape[0]):
-            for j in _list_window(y, 1, floors.shape[1]):
+        for i in list_window(x, 1, floors.shape[0]):
+            for j in list_window(y, 1, floors.shape[1]):
                 if abs(floors[i, j] - floors[x, y]) * cell_m <= MIN_DROP_M:
                     continue
                 if is_drop(cells, crossings, i, j, float(floors[x, y]), cell_m):

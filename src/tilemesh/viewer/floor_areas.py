@@ -8,11 +8,11 @@ from scipy import ndimage
 
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, Vector
 from tilemesh.viewer.floor_plan import (
-    WALKABLE_SPACES,
     FloorPlan,
     Space,
     get_probe_interval,
     mark_level_pixels,
+    mark_walkable,
 )
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.volume import Volume
@@ -47,7 +47,7 @@ def find_interior(volume: Volume, plan: FloorPlan, entrance: Vector) -> Interior
     is_structure &= _average_pixels(plan.spaces != Space.UNKNOWN) > 0
     is_structure |= _average_pixels(plan.spaces == Space.BLOCKED) > 0
     if floor.level_m > entrance[2]:  # Walkable surface above the entrance is not the ground.
-        is_structure |= _average_pixels(np.isin(plan.spaces, WALKABLE_SPACES)) > 0
+        is_structure |= _average_pixels(mark_walkable(plan.spaces)) > 0
     # Close the doors, fill what is then enclosed, and restore the outline.
     radius = max(1, round(_MAX_DOOR_WIDTH_M / 2 / grid.cell_m))
     is_grown = ndimage.maximum_filter(np.pad(is_structure, radius), 2 * radius + 1)
@@ -59,16 +59,16 @@ def measure_areas(base: Interior, *decks: Interior) -> FloorAreas:
     """A deck adds only walkable area that no earlier plan shows; the air beside it is no hole."""
     interiors, decks_m2 = [base, *decks], 0.0
     for index, deck in enumerate(decks, 1):
-        is_added = np.isin(deck.plan.spaces, WALKABLE_SPACES)
+        is_added = mark_walkable(deck.plan.spaces)
         for other, _ in interiors[:index]:
             rise_m = np.float32(deck.plan.floor.level_m - other.floor.level_m)
             offsets_m = deck.plan.elevation_m - other.elevation_m + rise_m
-            is_added &= ~(np.isin(other.spaces, WALKABLE_SPACES) & mark_level_pixels(offsets_m))
+            is_added &= ~(mark_walkable(other.spaces) & mark_level_pixels(offsets_m))
         decks_m2 += _measure_area(deck, is_added)
     spaces = base.plan.spaces
     return FloorAreas(
         _measure_area(base, spaces != Space.UNKNOWN) + decks_m2,
-        _measure_area(base, np.isin(spaces, WALKABLE_SPACES)) + decks_m2,
+        _measure_area(base, mark_walkable(spaces)) + decks_m2,
         _measure_area(base, spaces == Space.HOLE),
     )
 
@@ -80,5 +80,7 @@ def _measure_area(interior: Interior, is_marked: NDArray[np.bool_]) -> float:
 
 def _average_pixels(is_marked: NDArray[np.bool_]) -> NDArray[np.float64]:
     """Return the share of marked pixels in each column of cells."""
-    shape = (len(is_marked) // PIXELS_PER_CELL, PIXELS_PER_CELL, -1, PIXELS_PER_CELL)
-    return np.asarray(is_marked.reshape(shape).mean(axis=(1, 3)))
+    counts = np.zeros(np.floor_divide(is_marked.shape, PIXELS_PER_CELL), np.uint8)
+    for i, j in np.ndindex(PIXELS_PER_CELL, PIXELS_PER_CELL):
+        counts += is_marked[i::PIXELS_PER_CELL, j::PIXELS_PER_CELL]
+    return counts / PIXELS_PER_CELL**2

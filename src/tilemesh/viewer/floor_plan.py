@@ -8,13 +8,14 @@ verdict makes a pixel verified.
 import math
 from dataclasses import dataclass
 from enum import IntEnum
+from functools import partial
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compile_kernel
 from tilemesh.model.verification.columns import MAX_STEP_M
 from tilemesh.model.verification.layer import (
     STOOPED_HEADROOM_M,
@@ -25,6 +26,7 @@ from tilemesh.model.verification.layer import (
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
 from tilemesh.viewer.drops import MIN_DROP_M, mark_bottomless_holes, mark_rims, open_shafts
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
+from tilemesh.viewer.raster_filters import filter_maximum, filter_minimum
 from tilemesh.viewer.tile_geometry import (
     CEILING,
     CROSSING_STEPS,
@@ -40,6 +42,7 @@ from tilemesh.viewer.volume import (
     STEP_RADIUS_PIXELS,
     Volume,
     find_run_end,
+    has_cell,
     probe_ceiling,
     probe_floor,
     probe_obstacle,
@@ -78,6 +81,7 @@ class Space(IntEnum):
 
 
 WALKABLE_SPACES: Final = (Space.FREE, Space.LOW, Space.SLOPE)
+_WALKABLE_VALUES: Final = tuple(map(int, WALKABLE_SPACES))
 LEGEND: Final = {
     Space.FREE: ("Verified floor", "#ffffff"),
     Space.SLOPE: ("Slope or rubble", "#a9d4f5"),
@@ -114,7 +118,15 @@ class FloorPlan:
     @property
     def is_unverified(self) -> NDArray[np.bool_]:
         """Walkable floor that is only mapped."""
-        return np.isin(self.spaces, WALKABLE_SPACES) & ~self.is_verified
+        return mark_walkable(self.spaces) & ~self.is_verified
+
+
+@compile_kernel(nogil=True)
+def mark_walkable(spaces: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    is_walkable = np.zeros(spaces.shape, np.bool_)
+    for space in _WALKABLE_VALUES:
+        is_walkable |= spaces == space
+    return is_walkable
 
 
 def list_source_tiles(grid: TileGrid, floor: Floor) -> range:
@@ -149,17 +161,15 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     cells = refine_cells(raw_cells, crossings)
     crossings = open_shafts(cells, crossings, cell_m)
     first = max(math.floor(level - _MAX_DESCENT_M / cell_m + 1e-6), 0)
-    arrays = (
-        np.ascontiguousarray(cells[:, :, first:]),
-        np.ascontiguousarray(crossings[:, :, first:]),
+    probe_pixels = partial(
+        _probe_pixels, cells, crossings, first, level - first, top - first, cell_m
     )
-    spaces, heights = _probe_pixels(*arrays, level - first, top - first, cell_m, _CRAWL_HEADROOM_M)
-    # Its occupied cells add to a run, so one free cell under an obstacle can be a crawl space.
-    void_spaces, void_heights = _probe_pixels(*arrays, level - first, top - first, cell_m, cell_m)
-    is_void = (void_spaces == Space.LOW) & mark_level_pixels(void_heights[0])
+    spaces, heights = probe_pixels(_CRAWL_HEADROOM_M, np.ones(cells.shape[:2], bool))
     elevation, headroom, obstacle = heights
     _classify_off_level_surfaces(spaces, elevation)
-    is_void &= spaces == Space.BLOCKED
+    # Its occupied cells add to a run, so one free cell under an obstacle can be a crawl space.
+    void_spaces, void_heights = probe_pixels(cell_m, spaces == Space.BLOCKED)
+    is_void = (void_spaces == Space.LOW) & mark_level_pixels(void_heights[0])
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     is_parapet = (spaces == Space.HOLE) & _mark_walls(cells, crossings, level, cell_m)
     layer_verdicts = volume.compute_verdicts(window)
@@ -177,7 +187,8 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     is_covered = mark_covered_columns(volume, floor)
     is_covered = is_covered.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
     spaces[is_covered & (spaces == Space.BLOCKED)] = Space.UNKNOWN
-    is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    _trim_open_edges(spaces, elevation, verdicts)
+    is_walkable = mark_walkable(spaces)
     elevation, headroom, obstacle = np.where(is_walkable, heights, 0).astype(np.float32)
     verdicts[~is_walkable] = Verdict.UNVERIFIED
     return FloorPlan(
@@ -197,8 +208,10 @@ def _mark_walls(
     A probe line within a parapet over a door ends at the door's top, which looks like a drop.
     """
     layers = slice(max(math.floor(level), 0), math.floor(level + MAX_CLIMB_M / cell_m) + 2)
-    is_wall = (cells[:, :, layers] == CELL_OCCUPIED) & (crossings[:, :, layers, OBSTACLE] > 0)
-    return np.asarray(is_wall.all(axis=2))
+    is_wall = np.ones(cells.shape[:2], bool)
+    for z in range(cells.shape[2])[layers]:
+        is_wall &= (cells[:, :, z] == CELL_OCCUPIED) & (crossings[:, :, z, OBSTACLE] > 0)
+    return is_wall
 
 
 def _block_obstacles(
@@ -208,17 +221,17 @@ def _block_obstacles(
 
     Beside a single step, a line of obstacles counts from the lower side, as it does for routes.
     """
-    is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    is_walkable = mark_walkable(spaces)
 
     def measure_range(heights_m: NDArray[np.float32], size: int) -> NDArray[np.float32]:
-        lowest_m = ndimage.minimum_filter(np.where(is_walkable, heights_m, np.inf), size)
-        highest_m = ndimage.maximum_filter(np.where(is_walkable, heights_m, -np.inf), size)
+        lowest_m = filter_minimum(np.where(is_walkable, heights_m, np.inf), size)
+        highest_m = filter_maximum(np.where(is_walkable, heights_m, -np.inf), size)
         return np.stack([lowest_m, highest_m])
 
     tops_m = np.where(np.isnan(elevation), -np.inf, elevation + obstacle)
     is_blocked = tops_m > measure_range(elevation, 3)[1] + MAX_CLIMB_M
     # A probe line that meets a rail takes it for the ground.
-    ground_m = ndimage.grey_opening(np.where(is_walkable, elevation, np.inf), 3)
+    ground_m = filter_maximum(filter_minimum(np.where(is_walkable, elevation, np.inf), 3), 3)
     low_m, high_m = measure_range(ground_m, 3)
     far_low_m, far_high_m = measure_range(ground_m, 2 * STEP_RADIUS_PIXELS + 1)
     is_barrier = (tops_m > high_m + MIN_LOW_BARRIER_M) & (tops_m > low_m + MAX_CLIMB_M)
@@ -253,20 +266,17 @@ def _mark_drops(
     cell_m: float,
 ) -> None:
     """Mark each drop as a hole, and its rim too, since the surface overhangs edges by a pixel."""
-    is_walkable = np.isin(spaces, WALKABLE_SPACES)
+    is_walkable = mark_walkable(spaces)
     floors = np.where(is_walkable, level + elevation.astype(np.float64) / cell_m, np.nan)
     is_rim, is_drop = mark_rims(cells, crossings, floors, cell_m)
     # A gap is judged at the height of the nearest walkable pixel, which differs on a slope.
     distances, nearest = ndimage.distance_transform_cdt(~is_walkable, return_indices=True)
     is_near = (distances >= 0) & (distances <= _RIM_PIXELS)
     decks = np.where(is_near, floors[tuple(nearest)], level)
-    x, y = np.indices((*spaces.shape, 1), sparse=True)[:2]
-    layers = (np.rint(decks).astype(int)[..., None] + np.arange(-3, 1)).clip(0, cells.shape[2] - 1)
-    slab = x, y, layers[..., -2:]
-    is_void = (cells[x, y, layers] == CELL_FREE) & (layers + 1 <= decks[..., None])
-    is_unseen = is_near & np.isnan(elevation) & ~is_void.any(axis=2)
+    has_void, is_slab_free = _probe_decks(cells, decks)
+    is_unseen = is_near & np.isnan(elevation) & ~has_void
     spaces[is_unseen & (spaces == Space.HOLE)] = Space.UNKNOWN
-    is_open = is_drop | (cells[slab] == CELL_FREE).all(axis=2) | np.isfinite(elevation)
+    is_open = is_drop | is_slab_free | np.isfinite(elevation)
     is_hole = spaces == Space.HOLE
     is_open = ndimage.binary_dilation(is_open & is_hole, _NEIGHBORS, _RIM_PIXELS, mask=is_hole)
     spaces[is_hole & ~is_open] = Space.UNKNOWN
@@ -280,6 +290,33 @@ def _mark_drops(
     spaces[is_rim & is_walkable] = Space.HOLE
 
 
+def _trim_open_edges(
+    spaces: NDArray[np.uint8], elevation: NDArray[np.float32], verdicts: NDArray[np.uint8]
+) -> None:
+    """Make unknown the unverified pixels beside a gap in the surface that is wider than a crack.
+
+    The gap may be a drop whose side is not mapped yet, and the surface overhangs edges by a pixel.
+    """
+    is_gap = (spaces == Space.UNKNOWN) & np.isnan(elevation)
+    is_edge = ndimage.binary_dilation(ndimage.binary_opening(is_gap, np.ones((2, 2), bool)))
+    spaces[is_edge & mark_walkable(spaces) & ~mark_verified(verdicts)] = Space.UNKNOWN
+
+
+@compile_kernel(nogil=True)
+def _probe_decks(cells: NDArray[np.uint8], decks: NDArray[np.float64]) -> NDArray[np.bool_]:
+    """Mark the pixels with a free cell just below `decks`, and those whose slab is free."""
+    marks = np.zeros((2, *decks.shape), np.bool_)
+    marks[1] = True
+    for x, y in np.ndindex(decks.shape):
+        for offset in range(-3, 1):
+            layer = min(max(round(float(decks[x, y])) + offset, 0), cells.shape[2] - 1)
+            is_free = cells[x, y, layer] == CELL_FREE
+            marks[0, x, y] |= is_free and layer + 1 <= decks[x, y]
+            marks[1, x, y] &= is_free or offset < -1
+    return marks
+
+
+@compile_kernel(nogil=True)
 def _measure_edge_ceilings(
     raw_cells: NDArray[np.uint8],
     cells: NDArray[np.uint8],
@@ -290,18 +327,36 @@ def _measure_edge_ceilings(
 
     `refine_cells` frees the pixels beside such a surface, whose mapped edge can be a pixel short.
     """
-    is_slab = ndimage.binary_opening(raw_cells[..., 1:] != CELL_FREE, np.ones((2, 2, 1), bool))
-    is_overhang = is_slab & (raw_cells[..., :-1] == CELL_FREE)
-    is_edge = is_overhang.repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
-    codes, layers = crossings[:, :, 1:, CEILING], np.arange(1, cells.shape[2])
-    is_edge &= (cells[..., 1:] == CELL_FREE) & (layers > floors[..., None] + 1)
-    # A probe line that meets a surface has its own lowest one, and any other has the cell's.
-    quarters = np.where(codes > 0, codes, np.inf).reshape(
-        len(raw_cells), PIXELS_PER_CELL, -1, PIXELS_PER_CELL, len(layers)
-    )
-    lowest = quarters.min(axis=(1, 3)).repeat(PIXELS_PER_CELL, 0).repeat(PIXELS_PER_CELL, 1)
-    heights = np.where(is_edge, layers + (lowest - 1) / CROSSING_STEPS, np.inf)
-    return np.asarray(heights.min(axis=2, initial=np.inf))
+    heights = np.full(floors.shape, np.inf)
+    for x, y in np.ndindex(raw_cells.shape[:2]):
+        for z in range(1, raw_cells.shape[2]):
+            if raw_cells[x, y, z - 1] != CELL_FREE or not _is_in_slab(raw_cells, x, y, z):
+                continue
+            # A probe line that meets a surface has its own lowest one, and another has the cell's.
+            columns = range(x * PIXELS_PER_CELL, (x + 1) * PIXELS_PER_CELL)
+            rows, lowest = range(y * PIXELS_PER_CELL, (y + 1) * PIXELS_PER_CELL), math.inf
+            for i in columns:
+                for j in rows:
+                    if crossings[i, j, z, CEILING]:
+                        lowest = min(lowest, z + (crossings[i, j, z, CEILING] - 1) / CROSSING_STEPS)
+            for i in columns:
+                for j in rows:
+                    if cells[i, j, z] == CELL_FREE and z > floors[i, j] + np.float32(1):
+                        heights[i, j] = min(heights[i, j], lowest)
+    return heights
+
+
+@compile_inline_kernel
+def _is_in_slab(cells: NDArray[np.uint8], x: int, y: int, z: int) -> bool:
+    """Return whether a cell is in a square of two by two cells that are not free."""
+    if cells[x, y, z] == CELL_FREE:
+        return False
+    for i in range(max(x - 1, 0), min(x + 1, cells.shape[0] - 1)):
+        for j in range(max(y - 1, 0), min(y + 1, cells.shape[1] - 1)):
+            square = cells[i, j, z], cells[i + 1, j, z], cells[i, j + 1, z], cells[i + 1, j + 1, z]
+            if CELL_FREE not in square:
+                return True
+    return False
 
 
 def _limit_headroom(
@@ -317,11 +372,11 @@ def _limit_headroom(
     The adjacent ceiling does not change a pixel's space, which would widen every low area.
     That of `edge_headroom` does, since the pixel's own cell holds it.
     """
-    is_walkable = np.isin(spaces, WALKABLE_SPACES)
-    ceilings_m = ndimage.minimum_filter(np.where(is_walkable, elevation + headroom, np.inf), 3)
+    is_walkable = mark_walkable(spaces)
+    ceilings_m = filter_minimum(np.where(is_walkable, elevation + headroom, np.inf), 3)
     np.fmin(headroom, edge_headroom, out=headroom)
     excess_m = np.where(is_walkable, elevation + headroom - ceilings_m, 0)
-    highest_m = ndimage.maximum_filter(np.where(is_walkable, elevation, -np.inf), 3)
+    highest_m = filter_maximum(np.where(is_walkable, elevation, -np.inf), 3)
     headroom -= np.where(highest_m - elevation <= MAX_RISER_M, highest_m - elevation, 0)
     is_low = (headroom < UPRIGHT_HEADROOM_M) | (verdicts == Verdict.LOW)
     spaces[is_walkable & is_low] = Space.LOW
@@ -337,16 +392,23 @@ def _limit_headroom(
 def _probe_pixels(
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
+    first_layer: int,
     level: float,
     top: float,
     cell_m: float,
     min_run_m: float,
+    is_probed: NDArray[np.bool_],
 ) -> tuple[NDArray[np.uint8], NDArray[np.float32]]:
-    """Return the spaces, and the stacked arrays of elevation, headroom and obstacle."""
+    """Return the spaces, and the stacked arrays of elevation, headroom and obstacle.
+
+    `level` and `top` count from `first_layer`, below which nothing is probed.
+    """
     spaces = np.zeros(crossings.shape[:2], np.uint8)
     heights = np.zeros((3, *spaces.shape), np.float32)
     for i, j in np.ndindex(spaces.shape):
-        column, line = cells[i, j], crossings[i, j]
+        if not is_probed[i, j]:
+            continue
+        column, line = cells[i, j, first_layer:], crossings[i, j, first_layer:]
         spaces[i, j], elevation_m, heights[1, i, j] = _probe_pixel(
             column, line, level, top, cell_m, min_run_m
         )
@@ -359,7 +421,7 @@ def _probe_pixels(
     return spaces, heights
 
 
-@compile_kernel(nogil=True)
+@compile_inner_kernel
 def _probe_pixel(
     column: NDArray[np.uint8],
     line: NDArray[np.uint8],
@@ -383,7 +445,7 @@ def _probe_pixel(
     return result
 
 
-@compile_kernel(nogil=True)
+@compile_inner_kernel
 def _probe_run(
     column: NDArray[np.uint8],
     line: NDArray[np.uint8],
@@ -394,7 +456,7 @@ def _probe_run(
 ) -> tuple[int, float, float]:
     slab = _SLAB_M / cell_m
     first, stop = max(math.ceil(level + slab / 2), 0), max(math.floor(top - slab), 0)
-    has_obstacle = (column[first:stop] == CELL_OCCUPIED).any()
+    has_obstacle = has_cell(column, first, stop, CELL_OCCUPIED)
     # Under a split level that range can be empty, and a vertical face tells a wall from a slab.
     if first < len(column) and column[first] == CELL_OCCUPIED:
         has_obstacle |= line[first, OBSTACLE] > 0 and line[first, FLOOR] == 0
@@ -421,7 +483,7 @@ def _probe_run(
     return space, elevation_m, headroom_m
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def _select_run(column: NDArray[np.uint8], first: int, stop: int, sufficient_length: float) -> int:
     """Return the first layer of a run of free cells in [first, stop), or -1 if there is none.
 

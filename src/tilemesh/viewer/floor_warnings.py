@@ -70,8 +70,11 @@ def list_floor_warnings(
     if stall_count:
         warnings.append(f"Stalled regions, in which nothing new can be saved: {stall_count}.")
     warnings += [] if failure else _list_swarm_warnings(trust)
-    if tablet_map.annotations.read_marker_list().is_damaged:
+    if (marker_list := tablet_map.annotations.read_marker_list()).is_damaged:
         warnings.append("The markers' file was damaged, so markers may be missing.")
+    elif marker_list.missing_sorties:
+        numbers = ", ".join(map(str, marker_list.missing_sorties))
+        warnings.append(f"Markers and decisions of earlier sorties may be missing: {numbers}.")
     elif snapshot.is_fetching_markers:
         warnings.append("The tablet has restarted, and markers may still be missing.")
     elif snapshot.has_stale_markers:
@@ -87,8 +90,14 @@ def list_floor_warnings(
     warnings += (describe_change(tablet_map, snapshot, c) for c in changes[:MAX_CHANGE_COUNT])
     if changes[MAX_CHANGE_COUNT:]:
         warnings.append(f"Earlier changes: {len(changes) - MAX_CHANGE_COUNT}.")
-    observed_s = ObservationTimes(tablet_map.layout, snapshot).compute_floor_time(floor)
-    if observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
+    times = ObservationTimes(tablet_map.layout, snapshot)
+    observed_s = times.compute_floor_time(floor)
+    if times.has_unknown_age(floor):
+        warnings.append(
+            "Parts of this floor were observed before an outage of unknown length. "
+            "A collapse since then may not be on this plan."
+        )
+    elif observed_s is not None and (age_s := snapshot.t - observed_s) > OBSERVATION_TIMEOUT_S:
         warnings.append(
             f"Parts of this floor were observed {format_duration(age_s)} ago. "
             "A collapse since then may not be on this plan."
@@ -106,9 +115,9 @@ def list_floor_warnings(
         warnings.append(f"Scouts with an unverified position, not mapping: {unverified_count}.")
     uncertainty_m = compute_floor_uncertainty(tablet_map.grid, snapshot, floor)
     if uncertainty_m > BASE_UNCERTAINTY_M:
-        condition = ", if the odometry is as declared"
+        condition = ", and one in ten by more, if the odometry is as declared"
         effect = " That can also cause a false change." if changes else ""
-        warnings.append(f"Positions may be off by up to {uncertainty_m:g} m{condition}.{effect}")
+        warnings.append(f"Positions may be off by {uncertainty_m:g} m{condition}.{effect}")
     states = [trust.states[tile] for tile in tiles]
     if stale_count := states.count(Freshness.STALE) + states.count(Freshness.UNAVAILABLE):
         warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")

@@ -1,11 +1,15 @@
 """The relation between floors and tiles, which need not be aligned."""
 
 import bisect
+import itertools
 import math
+from collections.abc import Sequence
 from dataclasses import dataclass
 
+import numpy as np
+
 from tilemesh.nodes.tablet.store import MapLayout
-from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.geometry import TileGrid, Vector
 
 
 @dataclass(frozen=True)
@@ -61,3 +65,16 @@ def list_region_tiles(
         for y in find_tile_range(grid, 1, minimum[1], maximum[1])
         for x in find_tile_range(grid, 0, minimum[0], maximum[0])
     ]
+
+
+def list_nearby_tiles(grid: TileGrid, points: Sequence[Vector], distance_m: float) -> list[int]:
+    """Return the tiles within `distance_m` of any of `points` along each axis."""
+    corners_m = np.reshape(points, (-1, 1, 3)) - grid.origin + [[-distance_m], [distance_m]]
+    boxes = np.clip(corners_m // grid.tile_size_m, 0, np.subtract(grid.shape, 1)).astype(int)
+    return sorted(
+        {
+            grid.get_tile_id(*index)
+            for first, last in np.unique(boxes, axis=0).tolist()
+            for index in itertools.product(*map(range, first, np.add(last, 1)))
+        }
+    )

@@ -1,7 +1,6 @@
 """Moves the operator's writes between the tablet node and the annotations' file."""
 
 import logging
-import math
 import sqlite3
 import threading
 from collections.abc import Callable
@@ -12,23 +11,22 @@ from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.protocol.hardware import Node
 from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 _INTERVAL_S: Final = 0.25
 _logger = logging.getLogger(__name__)
 
 
 def open_annotations(directory: Path, node_state: OperatorState) -> AnnotationStore:
-    return AnnotationStore(
-        directory, node_state.mission_id, node_state.boot_id, node_state.sortie_number
-    )
+    sortie = node_state.sortie
+    schedule = SortieSchedule(sortie.number, sortie.earlier_numbers, node_state.closing_s)
+    return AnnotationStore(directory, node_state.mission_id, node_state.boot_id, schedule)
 
 
 def exchange_writes(annotations: AnnotationStore, node_state: OperatorState) -> None:
     writes, saved_ids, read_at = node_state.client.state
     try:
-        node_state.stored_writes = annotations.merge_writes(
-            writes.values(), saved_ids, is_read=read_at > -math.inf
-        )
+        node_state.stored_writes = annotations.merge_writes(writes.values(), saved_ids, read_at)
     except sqlite3.Error as error:
         _logger.warning("cannot store the markers' copies: %s", error)
 

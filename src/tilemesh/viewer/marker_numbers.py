@@ -76,4 +76,4 @@ def find_last_number(registers: Registers) -> int:
     """Return the highest number that is issued or claimed."""
     block_keys = registers.list_keys(Namespace.NUMBER_BLOCK)
     block_ends = ((int.from_bytes(key[1:]) + 1) * _BLOCK_SIZE for key in block_keys)
-    return max((0, *block_ends, *list_issued_numbers(registers)))
+    return max((0, *block_ends, *(number for number, _ in list_issued_numbers(registers))))

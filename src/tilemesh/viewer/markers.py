@@ -3,7 +3,9 @@
 import dataclasses
 import functools
 import hashlib
+import re
 import zlib
+from collections import Counter
 from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass, field
 from typing import Final, Literal, NamedTuple
@@ -25,6 +27,7 @@ MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57
 _MIN_DERIVED_ID: Final = 10**12
 _DERIVED_ID_BYTES: Final = 6
 _NUMBER_BYTES: Final = 4
+_MAX_COAUTHOR_COUNT: Final = 5
 _KINDS: Final = ("hazard", "victim", "note")
 """Of concurrent versions, the first kind is the one that a marker's own fields show."""
 
@@ -50,6 +53,7 @@ class MarkerValue(msgspec.Struct, frozen=True, array_like=True):
     author: str = ""
     revision_offset: int = 0
     """Keeps the revisions of a marker that an earlier release wrote."""
+    coauthors: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -62,12 +66,18 @@ class MarkerVersion:
     """Who wrote this version."""
     written_at: str | None = None
     """When, in UTC (ISO 8601) by that tablet's clock. Null if an earlier release wrote it."""
+    coauthors: tuple[str, ...] = ()
+    """The authors of the versions whose text this one continues, the latest first."""
+
+    def format_authors(self) -> str:
+        return f"{self.author} with {', '.join(self.coauthors)}" if self.coauthors else self.author
 
 
 @dataclass(frozen=True, kw_only=True)
 class Marker(MarkerVersion):
     id: int
-    """Never reused. It equals `number`, unless the marker was added without one."""
+    """Never reused. It equals `number`, unless the marker was added without one, or another
+    tablet gave the same."""
     number: int | None
     """Short and never reused. Null until a tablet that is out of contact has reserved one."""
     t: float
@@ -103,7 +113,7 @@ class MarkerEntry(NamedTuple):
     value: MarkerValue
     """The first version, with the numbers of all."""
     ids: frozenset[int]
-    """Every id by which a client may know it."""
+    """Every id by which a client may know it, and no other marker."""
     is_saved: bool
     marker: Marker | None
     """None if it is deleted."""
@@ -149,36 +159,62 @@ def decode_value(data: bytes) -> MarkerValue:
     return msgspec.msgpack.decode(data, type=MarkerValue)
 
 
+def list_coauthors(marker: Marker, text: str, author: str) -> tuple[str, ...]:
+    """Return the other authors of each version of `marker` of which `text` keeps a word."""
+    words = set(_split_words(text))
+    names = dict.fromkeys(
+        name
+        for version in marker.list_versions()
+        if version.text in text or words.intersection(_split_words(version.text))
+        for name in (version.author, *version.coauthors)
+        if version.text and name not in ("", author)
+    )
+    return tuple(names)[:_MAX_COAUTHOR_COUNT]
+
+
+def _split_words(text: str) -> list[str]:
+    return re.findall(r"\w+", text.casefold())
+
+
 def derive_creation_version(content: MarkerContent) -> Version:
     """A retry on another disk gets the same version, so any edit of the original supersedes it."""
     return ((zlib.crc32(encode_value(content)), 1),)
 
 
-def list_issued_numbers(registers: Registers) -> Iterator[int]:
+def list_issued_numbers(registers: Registers) -> Iterator[tuple[int, bytes]]:
+    """Yield each number with its marker's key, without the namespace."""
     for write in registers.writes.values():
         if write.key[0] == Namespace.MARKER:
-            yield from decode_value(write.value).numbers
+            yield from ((number, write.key[1:]) for number in decode_value(write.value).numbers)
         elif write.key[0] == Namespace.MARKER_NUMBER:
-            yield int.from_bytes(write.value)
+            yield int.from_bytes(write.value), write.key[1:]
+
+
+def find_ambiguous_ids(registers: Registers) -> set[int]:
+    """Return the numbers that clients may know different markers by.
+
+    Tablets that are viewed while no node runs number their markers without a quorum.
+    """
+    counts = Counter(number for number, _ in set(list_issued_numbers(registers)))
+    return {number for number, count in counts.items() if count > 1}
 
 
 def list_entries(registers: Registers, saved_ids: Set[bytes]) -> list[MarkerEntry]:
     """Return the markers' registers, the deleted ones too, in the order of creation."""
     keys = registers.list_keys(Namespace.MARKER)
     versions = {key: _sort_versions(registers.get_siblings(key).values()) for key in keys}
-    entries, used_numbers = [], set[int]()
+    entries, used_numbers, ambiguous_ids = [], set[int](), find_ambiguous_ids(registers)
     for key in sorted(keys, key=lambda key: _rank_creation(versions[key])):
         values, siblings = versions[key], registers.get_siblings(key)
         first = min(values, key=lambda value: _rank_creation([value]))
         issued = dict.fromkeys(number for value in (first, *values) for number in value.numbers)
-        # Only copies of a finished run, and disks of earlier releases, issue a number twice.
         numbers = tuple(number for number in issued if number not in used_numbers)
         later_writes = registers.get_siblings(_get_number_key(key)).values()
         later_numbers = sorted({int.from_bytes(w.value) for w in later_writes} - used_numbers)
         used_numbers.update(numbers, later_numbers)
         value = msgspec.structs.replace(
             values[0],
-            numbers=numbers,
+            numbers=tuple(issued),
             t=first.t,
             created_at=first.created_at,
             revision_offset=max(value.revision_offset for value in values),
@@ -188,7 +224,7 @@ def list_entries(registers: Registers, saved_ids: Set[bytes]) -> list[MarkerEntr
         if distinct_versions := _list_distinct_versions(values):
             marker = Marker(
                 **vars(distinct_versions[0]),
-                id=(*numbers, derived_id)[0],
+                id=next(n for n in (*numbers, derived_id) if n not in ambiguous_ids),
                 number=next(iter((*numbers, *later_numbers)), None),
                 t=value.t,
                 created_at=_format_time(value.created_at),
@@ -196,7 +232,7 @@ def list_entries(registers: Registers, saved_ids: Set[bytes]) -> list[MarkerEntr
                 conflicts=tuple(distinct_versions[1:]),
                 is_saved=is_saved,
             )
-        ids = frozenset((*numbers, *later_numbers, derived_id))
+        ids = frozenset((*numbers, *later_numbers, derived_id)) - ambiguous_ids
         entries.append(MarkerEntry(key, value, ids, is_saved, marker))
     return entries
 
@@ -216,7 +252,9 @@ def _list_distinct_versions(values: list[MarkerValue]) -> list[MarkerVersion]:
     for value in values:
         if value.content and value.content not in versions:
             written_at = _format_time(value.written_at)
-            versions[value.content] = MarkerVersion(*value.content, value.author, written_at)
+            versions[value.content] = MarkerVersion(
+                *value.content, value.author, written_at, value.coauthors
+            )
     return list(versions.values())
 
 

@@ -9,6 +9,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Final
 
+import numpy as np
+
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.nodes.tile_blocks import NO_SURFACE, UNKNOWN_TIME, TileBlocks
@@ -34,21 +36,29 @@ class OlderFloor:
 
 class ObservationTimes:
     def __init__(self, layout: MapLayout, snapshot: Snapshot) -> None:
-        self._grid, self._snapshot = layout.grid, snapshot
+        self._grid, self._mapped_tiles = layout.grid, snapshot.list_mapped_tiles()
+        self._outage_s = snapshot.status.unmeasured_outage_at if snapshot.status else None
         self._blocks = TileBlocks(layout.grid, layout.floor_levels_m)
         self._times = TileTimes(layout.grid.tile_count, snapshot.status)
-        self._storey_times: list[list[int]] = self._times.compute_observation_times().T.tolist()
+        times = self._times.compute_observation_times()
+        self._storey_times: list[list[int]] = times.T.tolist()
+        oldest = np.ma.masked_equal(times, NO_SURFACE).min(axis=0)
+        self._tile_times: list[int] = oldest.filled(NO_SURFACE).tolist()
 
     def get_tile_time(self, tile: int) -> float | None:
         """Return the time of the storey that was observed less recently, if floors share `tile`."""
-        times = [t for t in self._storey_times[tile] if t != NO_SURFACE]
-        return _convert_time(min(times)) if times and self._snapshot.is_mapped(tile) else None
+        t = self._tile_times[tile]
+        return _convert_time(t) if t != NO_SURFACE and tile in self._mapped_tiles else None
 
     def list_floor_times(self, floor: int, tiles: Iterable[int]) -> dict[int, float]:
         """Return the times of those of `tiles` that have surface on `floor`."""
+        layer_size = self._grid.shape[0] * self._grid.shape[1]
+        first_tiles = range(0, self._grid.tile_count, layer_size)
+        storeys = [self._blocks.find_storey(tile, floor) for tile in first_tiles]
         times = {
-            tile: self._storey_times[tile][self._blocks.find_storey(tile, floor)]
-            for tile in filter(self._snapshot.is_mapped, tiles)
+            tile: self._storey_times[tile][storeys[tile // layer_size]]
+            for tile in tiles
+            if tile in self._mapped_tiles
         }
         return {tile: _convert_time(t) for tile, t in times.items() if t != NO_SURFACE}
 
@@ -63,7 +73,7 @@ class ObservationTimes:
             )
             for tile, storey, times in self._times.list_older_floor()
             for t, squares in times.older_sets
-            if self._snapshot.is_mapped(tile)
+            if tile in self._mapped_tiles
         ]
 
     def compute_floor_time(self, floor: Floor) -> float | None:
@@ -71,6 +81,13 @@ class ObservationTimes:
         tiles = list_layer_tiles(self._grid, floor.layers)
         times = sorted(self.list_floor_times(floor.index, tiles).values())
         return times[int(_FLOOR_QUANTILE * len(times))] if times else None
+
+    def has_unknown_age(self, floor: Floor) -> bool:
+        """Return whether the floor's time precedes an outage that no clock has measured."""
+        if self._outage_s is None:
+            return False
+        observed_s = self.compute_floor_time(floor)
+        return observed_s is not None and observed_s < self._outage_s
 
 
 def _convert_time(t: int) -> float:

@@ -6,10 +6,18 @@ No outline of the building is inferred. See journal/tablet/decisions/volume-acco
 from dataclasses import dataclass
 
 import numpy as np
+from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.protocol.geometry import CELL_FREE, CELL_UNKNOWN, Vector
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, Vector
 from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.tile_geometry import (
+    CEILING,
+    CROSSING_STEPS,
+    FLOOR,
+    IS_UNDERSIDE,
+    PIXELS_PER_CELL,
+)
 from tilemesh.viewer.unseen_spaces import (
     Cells,
     Opening,
@@ -18,7 +26,7 @@ from tilemesh.viewer.unseen_spaces import (
     label_unseen_spaces,
     list_unseen_spaces,
 )
-from tilemesh.viewer.volume import Volume
+from tilemesh.viewer.volume import MIN_SHEET_CELLS, Volume
 
 
 @dataclass(frozen=True)
@@ -50,28 +58,52 @@ def measure_progress(
     labels = label_unseen_spaces(floor_cells, grid.cell_m)
     origin = grid.origin[0], grid.origin[1], grid.origin[2] + layers.start * grid.cell_m
     return Progress(
-        _measure_explored_share(cells, layers),
+        _measure_explored_share(cells, volume.crossings, layers),
         float(np.count_nonzero(labels.any(axis=2)) * grid.cell_m**2),
         list_unseen_spaces(floor_cells, labels, origin, grid.cell_m),
     )
 
 
-def _measure_explored_share(cells: Cells, layers: slice) -> float:
+def _measure_explored_share(cells: Cells, crossings: NDArray[np.uint8], layers: slice) -> float:
     """Return the share of the cells in `layers` that are occupied, or free between two surfaces.
 
-    Rays cross a room before they hit its floor and ceiling, so a vertical run of free cells that
-    ends at an unknown one is not explored yet. A run with no ceiling is open air, and counts
-    neither way: the outdoors would otherwise hide an unexplored building.
+    Rays cross a room before they hit its floor, ceiling and walls. So a vertical run of free cells
+    is not explored while it touches an unknown cell, or lacks its floor or its ceiling. A run up to
+    the sky is open air, and counts neither way: the outdoors would hide an unexplored building.
     """
     first = max(layers.start - 1, 0)
     window = cells[:, :, first : layers.stop + 1]
-    is_unknown = window == CELL_UNKNOWN
-    vertical = np.ones((1, 1, 3), bool)
+    is_unknown, is_free = window == CELL_UNKNOWN, window == CELL_FREE
+    is_doubtful = ndimage.maximum_filter(is_unknown, (3, 3, 1))
+    is_doubtful |= _mark_unmapped_ends(window, crossings[:, :, first:])
     is_unexplored = ndimage.binary_propagation(
-        is_unknown, vertical, is_unknown | (window == CELL_FREE)
+        is_unknown | (is_doubtful & is_free), np.ones((1, 1, 3), bool), is_unknown | is_free
     )
-    is_open_air = np.logical_and.accumulate(window[:, :, ::-1] == CELL_FREE, axis=2)[:, :, ::-1]
+    is_open_air = np.logical_and.accumulate(is_free[:, :, ::-1], axis=2)[:, :, ::-1]
     own_layers = np.s_[:, :, layers.start - first : layers.stop - first]
     unexplored_count = np.count_nonzero(is_unexplored[own_layers])
     total_count = np.count_nonzero((is_unexplored | ~is_open_air)[own_layers])
     return 1 - int(unexplored_count) / max(int(total_count), 1)
+
+
+def _mark_unmapped_ends(cells: Cells, crossings: NDArray[np.uint8]) -> NDArray[np.bool_]:
+    """Mark the cells above or below an occupied one, whose facing side is under half mapped.
+
+    One patch occupies a cell, even from the slab's other side. A cell beside a wall or an object is
+    exempt, since a vertical face may be all that its neighbour holds.
+    """
+    x_count, y_count, z_count = cells.shape
+    codes = crossings[: x_count * PIXELS_PER_CELL, : y_count * PIXELS_PER_CELL, :z_count]
+    has_surface, is_underside = codes[..., FLOOR] > 0, codes[..., IS_UNDERSIDE] > 0
+    thicknesses = codes[..., FLOOR].astype(np.int16) - codes[..., CEILING]
+
+    def mark_unmapped_faces(has_side: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        is_mapped = has_side[:, :, 1:] | has_side[:, :, :-1]
+        blocks = is_mapped.reshape(x_count, PIXELS_PER_CELL, y_count, PIXELS_PER_CELL, z_count - 1)
+        return np.asarray(2 * blocks.sum(axis=(1, 3)) < PIXELS_PER_CELL**2)
+
+    is_occupied, is_end = cells == CELL_OCCUPIED, np.zeros(cells.shape, bool)
+    is_end[:, :, 1:] = is_occupied[:, :, :-1] & mark_unmapped_faces(has_surface & ~is_underside)
+    has_ceiling = has_surface & (is_underside | (thicknesses > MIN_SHEET_CELLS * CROSSING_STEPS))
+    is_end[:, :, :-1] |= is_occupied[:, :, 1:] & mark_unmapped_faces(has_ceiling)
+    return np.asarray(is_end & ~ndimage.maximum_filter(is_occupied, (3, 3, 1)))

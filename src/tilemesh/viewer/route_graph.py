@@ -11,7 +11,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compile_kernel
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.drops import is_drop
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
@@ -186,11 +186,11 @@ def _bridge_cracks(
         x, y = i + 2, j + 2
         if not math.isnan(floors[x, y, z]) or math.isnan(ceilings[x, y, z]):
             continue
-        levels[:] = np.nan
-        for move, step, k in np.ndindex(PLUS_XY, 2, run_count):
-            dx, dy = _MOVE_OFFSETS[move, 0] * (step + 1), _MOVE_OFFSETS[move, 1] * (step + 1)
-            if floors[x + dx, y + dy, k] <= ceilings[x, y, z] - cell_m:
-                levels[move, step] = floors[x + dx, y + dy, k]
+        highest_m = ceilings[x, y, z] - cell_m
+        for move in range(PLUS_XY):
+            for step in range(2):
+                dx, dy = _MOVE_OFFSETS[move, 0] * (step + 1), _MOVE_OFFSETS[move, 1] * (step + 1)
+                levels[move, step] = _find_last_floor(floors[x + dx, y + dy], highest_m)
         floor = _interpolate_floor(levels)
         if not math.isnan(floor):
             layer = int(floor / cell_m)
@@ -200,7 +200,15 @@ def _bridge_cracks(
                 floors[x, y, z] = floor
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
+def _find_last_floor(floors: NDArray[np.float32], highest_m: float) -> float:
+    last = math.nan
+    for z in range(len(floors)):
+        last = floors[z] if floors[z] <= highest_m else last
+    return last
+
+
+@compile_inner_kernel
 def _interpolate_floor(levels: NDArray[np.float32]) -> float:
     """Return the floor amid four neighbours in one plane or within a flight of stairs, or NaN.
 
@@ -338,7 +346,7 @@ def _remove_obstructed_floors(
                 rail_nodes.append(node)
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def _measure_ground(
     floors: NDArray[np.float32], links: NDArray[np.int8], x: int, y: int, z: int, radius: int
 ) -> tuple[float, float]:
@@ -434,38 +442,51 @@ def mark_drop_edges(
     floors, links, cell_m = graph.floors, graph.links, graph.spacing_m * PIXELS_PER_CELL
     edges = np.zeros(floors.shape, np.uint8)
     for x, y, z in np.ndindex(floors.shape):
-        if math.isnan(floors[x, y, z]):
-            continue
-        for move in range(UP):
-            if links[x, y, z, move] != NO_LINK:
-                continue
-            i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
-            if 0 <= i < floors.shape[0] and 0 <= j < floors.shape[1]:
-                height = float(floors[x, y, z]) / cell_m
-                if is_drop(cells, crossings, i, j, height, cell_m):
-                    edges[x, y, z] |= 1 << move
-                column = cells[i, j]
-                layer = min(int(floors[x, y, z] / cell_m) + 1, len(column) - 1)
-                floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3, math.nan)
-                if free_layer >= layer or floor >= layer - 2:
-                    continue
-                # A free cell at the feet, on an occupied one, is a crack at the top of a ramp.
-                is_crack = free_layer == layer - 1 > 0 and column[layer - 2] == CELL_OCCUPIED
-                # Rays often miss the pixel of floor at the foot of a wall.
-                next_x = min(max(2 * i - x, 0), floors.shape[0] - 1)
-                next_y = min(max(2 * j - y, 0), floors.shape[1] - 1)
-                is_at_wall = (cells[next_x, next_y, layer : layer + 2] == CELL_OCCUPIED).all()
-                if not (is_crack or (is_at_wall and column[layer - 1] == CELL_OCCUPIED)):
-                    edges[x, y, z] |= 1 << move
+        for move in range(0 if math.isnan(floors[x, y, z]) else UP):
+            if links[x, y, z, move] == NO_LINK:
+                floor_m = float(floors[x, y, z])
+                is_edge = _is_drop_edge(cells, crossings, x, y, move, floor_m, cell_m)
+                edges[x, y, z] |= is_edge << move
     return edges
+
+
+@compile_inner_kernel
+def _is_drop_edge(
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    x: int,
+    y: int,
+    move: int,
+    floor_m: float,
+    cell_m: float,
+) -> bool:
+    i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
+    if not (0 <= i < cells.shape[0] and 0 <= j < cells.shape[1]):
+        return False
+    if is_drop(cells, crossings, i, j, floor_m / cell_m, cell_m):
+        return True
+    column = cells[i, j]
+    layer = min(int(floor_m / cell_m) + 1, len(column) - 1)
+    floor, free_layer = probe_floor(column, crossings[i, j], layer, layer - 3, math.nan)
+    if free_layer >= layer or floor >= layer - 2:
+        return False
+    # A free cell at the feet, on an occupied one, is a crack at the top of a ramp.
+    is_crack = free_layer == layer - 1 > 0 and column[layer - 2] == CELL_OCCUPIED
+    # Rays often miss the pixel of floor at the foot of a wall.
+    wall = cells[
+        min(max(2 * i - x, 0), cells.shape[0] - 1), min(max(2 * j - y, 0), cells.shape[1] - 1)
+    ]
+    is_at_wall = wall[layer] == wall[min(layer + 1, len(wall) - 1)] == CELL_OCCUPIED
+    return not (is_crack or (is_at_wall and column[layer - 1] == CELL_OCCUPIED))
 
 
 @compile_kernel(nogil=True)
 def _unlink_removed_nodes(is_node: NDArray[np.bool_], links: NDArray[np.int8]) -> None:
-    for x, y, z, move in np.ndindex(*is_node.shape, UP):
-        dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
-        if dz != NO_LINK and not (is_node[x, y, z] and is_node[x + dx, y + dy, z + dz]):
-            links[x, y, z, move] = NO_LINK
+    for x, y, z in np.ndindex(is_node.shape):
+        for move in range(UP):
+            dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
+            if dz != NO_LINK and not (is_node[x, y, z] and is_node[x + dx, y + dy, z + dz]):
+                links[x, y, z, move] = NO_LINK
 
 
 def select_nodes(graph: RouteGraph, is_kept: NDArray[np.bool_]) -> RouteGraph:
@@ -490,21 +511,29 @@ def dilate_nodes(is_marked: NDArray[np.bool_], links: NDArray[np.int8]) -> NDArr
 @compile_kernel(nogil=True)
 def mark_bridges(graph: RouteGraph, edges: NDArray[np.uint8], width_m: float) -> NDArray[np.bool_]:
     """Mark the nodes on a line of at most `width_m` that has a drop at both ends."""
-    is_bridge = np.zeros(edges.shape, np.bool_)
+    is_bridge, links = np.zeros(edges.shape, np.bool_), graph.links
     for x, y, z in np.ndindex(edges.shape):
         for move in range(UP if edges[x, y, z] else 0):
             if not edges[x, y, z] >> (move ^ 2) & 1:
                 continue
             dx, dy = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1]
-            line = [(x, y, z)]
-            for _ in range(round(width_m / math.hypot(dx, dy) / graph.spacing_m)):
-                i, j, k = line[-1]
-                if graph.links[i, j, k, move] == NO_LINK:
-                    for node in line[: len(line) * (edges[i, j, k] >> move & 1)]:
-                        is_bridge[node] = True
+            i, j, k = x, y, z
+            for length in range(round(width_m / math.hypot(dx, dy) / graph.spacing_m)):
+                if links[i, j, k, move] == NO_LINK:
+                    if edges[i, j, k] >> move & 1:
+                        _mark_line(is_bridge, links, x, y, z, move, length + 1)
                     break
-                line.append((i + dx, j + dy, k + graph.links[i, j, k, move]))
+                i, j, k = i + dx, j + dy, k + links[i, j, k, move]
     return is_bridge
+
+
+@compile_inline_kernel
+def _mark_line(
+    marks: NDArray[np.bool_], links: NDArray[np.int8], x: int, y: int, z: int, move: int, count: int
+) -> None:
+    for _ in range(count):
+        marks[x, y, z] = True
+        x, y, z = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1], z + links[x, y, z, move]
 
 
 @compile_kernel(nogil=True)
@@ -529,7 +558,7 @@ def mark_squeezes(
     return is_squeeze
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def _list_cells(first_pixel: int, last_pixel: int, cell_count: int) -> range:
     stop = min(last_pixel // PIXELS_PER_CELL + 1, cell_count)
     return range(max(first_pixel, 0) // PIXELS_PER_CELL, stop)
@@ -565,7 +594,7 @@ def weigh_edge_extensions(graph: RouteGraph, side: int) -> NDArray[np.uint16]:
     return weights
 
 
-@compile_kernel(nogil=True)
+@compile_inner_kernel
 def _raise_anchor_weights(
     weights: NDArray[np.uint16],
     links: NDArray[np.int8],
@@ -628,7 +657,8 @@ def mark_anchors(
     return is_anchor.ravel()
 
 
-@compile_kernel(nogil=True)
+# These two run for each node of a route, and would wait for the GIL longer than they compute.
+@compile_kernel
 def measure_chord(graph: RouteGraph, x: int, y: int, z: int) -> int:
     """Return the length, in nodes, of the shortest of the four lines of links through a node."""
     length = float(_MAX_SIZE)
@@ -644,7 +674,7 @@ def measure_chord(graph: RouteGraph, x: int, y: int, z: int) -> int:
     return int(length)
 
 
-@compile_kernel(nogil=True)
+@compile_kernel
 def measure_body(
     graph: RouteGraph, x: int, y: int, z: int, footprint: Footprint
 ) -> tuple[float, float]:

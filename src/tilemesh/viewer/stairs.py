@@ -12,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy import ndimage
 
-from tilemesh.viewer.floor_plan import MAX_RISER_M, WALKABLE_SPACES, FloorPlan, Space
+from tilemesh.viewer.floor_plan import MAX_RISER_M, FloorPlan, Space, mark_walkable
 
 STAIRS_LABEL: Final = "Shaped like stairs"
 _SYMBOL_TREAD_M: Final = 0.4
@@ -56,7 +56,7 @@ class StairFlight:
 
 
 def find_stairs(plan: FloorPlan, origin: tuple[float, float]) -> list[StairFlight]:
-    heights_m = np.where(np.isin(plan.spaces, WALKABLE_SPACES), plan.elevation_m, np.nan)
+    heights_m = np.where(mark_walkable(plan.spaces), plan.elevation_m, np.nan)
     gradients = np.stack([_measure_steps(heights_m, axis) for axis in (0, 1)]) / plan.pixel_m
     is_steep = np.hypot(*gradients) >= math.tan(math.radians(_MIN_PITCH_DEG))
     # Even rows and columns are pixels. Those between them join pixels that rise the same way.
@@ -65,6 +65,7 @@ def find_stairs(plan: FloorPlan, origin: tuple[float, float]) -> list[StairFligh
     graph[1::2, ::2] = (gradients[:, 1:] * gradients[:, :-1]).sum(axis=0) > 0
     graph[::2, 1::2] = (gradients[:, :, 1:] * gradients[:, :, :-1]).sum(axis=0) > 0
     labels = ndimage.label(graph)[0][::2, ::2]
+    labels = labels * _mark_rising_areas(labels, plan.elevation_m)[labels]
     areas = map(np.transpose, ndimage.value_indices(labels, ignore_value=0).values())
     flights = (_fit_flight(plan, pixels, origin) for pixels in areas)
     return list(filter(None, flights))
@@ -74,6 +75,17 @@ def list_stair_lines(
     plan: FloorPlan, origin: tuple[float, float]
 ) -> list[list[tuple[float, float]]]:
     return [line for flight in find_stairs(plan, origin) for line in flight.list_symbol_lines()]
+
+
+def _mark_rising_areas(
+    labels: NDArray[np.int32], elevation_m: NDArray[np.float32]
+) -> NDArray[np.bool_]:
+    """Return, by label, whether an area spans the least height of a flight."""
+    lowest_m, highest_m = (np.full(labels.max() + 1, z, np.float32) for z in (np.inf, -np.inf))
+    is_labelled = labels > 0
+    np.minimum.at(lowest_m, labels[is_labelled], elevation_m[is_labelled])
+    np.maximum.at(highest_m, labels[is_labelled], elevation_m[is_labelled])
+    return highest_m - lowest_m >= _MIN_RISE_M
 
 
 def _measure_steps(heights_m: NDArray[np.float32], axis: int) -> NDArray[np.float64]:
@@ -90,7 +102,7 @@ def _fit_flight(
 ) -> StairFlight | None:
     pixel_m = plan.pixel_m
     z_m, points = plan.elevation_m[*pixels.T], (pixels + 0.5) * pixel_m
-    if np.ptp(z_m) < _MIN_RISE_M or np.abs(z_m).min() > _MAX_LEVEL_GAP_M:
+    if np.abs(z_m).min() > _MAX_LEVEL_GAP_M:
         return None
     center = points.mean(axis=0)
     gradient = np.linalg.lstsq(points - center, z_m - z_m.mean())[0]

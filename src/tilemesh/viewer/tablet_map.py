@@ -1,11 +1,10 @@
 """The map on the tablet: stored views, and the plans and routes that derive from them."""
 
 import functools
-import threading
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import Final, NamedTuple
+from typing import Final, NamedTuple, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -33,23 +32,29 @@ from tilemesh.viewer.floors import Floor, find_floor_index, list_floors
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.measurement import MeasurementEnd, resolve_end
+from tilemesh.viewer.planner_cache import PlannerCache
 from tilemesh.viewer.progress import Progress, measure_progress
 from tilemesh.viewer.routing import (
     DEFAULT_PERSON,
     BodySize,
     Hazard,
     Route,
-    RoutePlanner,
     load_route_kernels,
 )
+from tilemesh.viewer.shared_cache import SharedCache
+from tilemesh.viewer.sortie_coverage import SortieSchedule
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.trust import FreshnessReport, assess_tiles
-from tilemesh.viewer.volume import Volume
+from tilemesh.viewer.volume import Volume, VolumePool
 
 _CACHED_VIEWS_PER_TILE: Final = 3
-_CACHED_PLANNER_COUNT: Final = 3
+_CACHED_STATES_PER_FLOOR: Final = 4
+"""A slow request reads an older snapshot than the others, and must not evict theirs."""
+_VOLUME_COUNT: Final = 6
 _DECK_TOLERANCE_M: Final = 0.35
 """A point this far below the level of a deck is on that deck."""
+
+_Value = TypeVar("_Value")
 
 
 class RouteRequest(NamedTuple):
@@ -71,10 +76,10 @@ class TabletMap:
     ) -> None:
         """`run_id` distinguishes runs that share a mission key, as simulations of one seed do."""
         self.archive = MapArchive(tablet_directory)
+        self.layout = layout = self.archive.layout
         self.annotations = AnnotationStore(
-            tablet_directory, self.archive.layout.mission_id, boot_id
+            tablet_directory, layout.mission_id, boot_id, SortieSchedule(layout.sortie_number)
         )
-        self.layout = self.archive.layout
         self.mission_id = self.layout.mission_id + run_id
         self.grid = self.layout.grid
         self.floors = list_floors(self.layout)
@@ -82,16 +87,14 @@ class TabletMap:
         self.get_geometry = cache(functools.partial(decode_tile, self.grid))
         self.changes = ChangeLog(self.archive)
         self._findings = FindingCatalog(self)
-        self._volume = Volume(self.grid, self.get_geometry)
-        self._volume_lock = threading.Lock()
-        self._plans: dict[tuple[int, int], tuple[list[int], FloorPlan]] = {}
-        self._decks: dict[int, tuple[FloorPlan, object, list[Floor]]] = {}
-        self._progress: dict[int, tuple[FloorPlan, Progress]] = {}
-        self._interiors: dict[tuple[int, int], Interior] = {}
+        self._volumes = VolumePool(self.grid, self.get_geometry, _VOLUME_COUNT)
+        self._plans = SharedCache[FloorPlan](_CACHED_STATES_PER_FLOOR)
+        self._decks = SharedCache[list[Floor]](_CACHED_STATES_PER_FLOOR)
+        self._progress = SharedCache[Progress](_CACHED_STATES_PER_FLOOR)
+        self._interiors = SharedCache[Interior](_CACHED_STATES_PER_FLOOR)
         self._trust: tuple[Snapshot, FreshnessReport] | None = None
-        self._planners: dict[tuple[BodySize, tuple[int, ...]], RoutePlanner] = {}
-        self._planner_lock = threading.Lock()
-        self._reachable_floors: tuple[list[int], list[int]] = [], []
+        self.planners = PlannerCache(self.archive.read_snapshot, self._copy_volume)
+        self._reachable_floors = SharedCache[list[int]](1)
 
     def get_floor(self, index: int) -> Floor:
         if not 0 <= index < len(self.floors):
@@ -145,31 +148,17 @@ class TabletMap:
         return self.layout.select_sortie(status.t if status else snapshot.t, status)
 
     def get_floor_plan(self, snapshot: Snapshot, floor: Floor) -> FloorPlan:
-        tiles = list_source_tiles(self.grid, floor)
-        sequences = [
-            *map(snapshot.get_sequence, tiles),
-            *snapshot.radius_codes[tiles.start : tiles.stop],
-        ]
-        cached = self._plans.get((floor.index, floor.deck))
-        if cached and cached[0] == sequences and cached[1].floor == floor:
-            return cached[1]
-        self._decode_tiles(snapshot, tiles)
-        with self._volume_lock:
-            self._volume.update_tiles(snapshot, tiles)
-            plan = compute_floor_plan(self._volume, floor)
-        self._plans[floor.index, floor.deck] = sequences, plan
-        return plan
+        return self._derive_value(
+            self._plans, snapshot, floor, lambda volume: compute_floor_plan(volume, floor)
+        )
 
     def list_decks(self, snapshot: Snapshot, floor: Floor) -> list[Floor]:
         """Return the mezzanines and half levels that the plan of `floor` omits, from below."""
-        plan, cached = self.get_floor_plan(snapshot, floor), self._decks.get(floor.index)
-        changed_cells = snapshot.status.changed_cells if snapshot.status else {}
-        if cached is None or cached[0] is not plan or cached[1] != changed_cells:
-            with self._volume_lock:
-                self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
-                cached = plan, changed_cells, find_decks(self._volume, plan, changed_cells)
-            self._decks[floor.index] = cached
-        return cached[2]
+        plan = self.get_floor_plan(snapshot, floor)
+        cells = snapshot.status.changed_cells if snapshot.status else {}
+        return self._derive_value(
+            self._decks, snapshot, floor, lambda volume: find_decks(volume, plan, cells), cells
+        )
 
     def select_level(self, snapshot: Snapshot, floor: Floor, level_m: float) -> Floor:
         """Return `floor` or its deck at `level_m`, or else a deck that only names that level."""
@@ -230,30 +219,21 @@ class TabletMap:
 
     def get_progress(self, snapshot: Snapshot, floor: Floor) -> Progress:
         """Return the progress of the whole floor, also if `floor` is one of its decks."""
-        floor = self.floors[floor.index]
-        plan, cached = self.get_floor_plan(snapshot, floor), self._progress.get(floor.index)
-        if cached is None or cached[0] is not plan:
-            with self._volume_lock:
-                self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
-                cached = plan, measure_progress(self._volume, floor, self.layout.search_maximum)
-            self._progress[floor.index] = cached
-        return cached[1]
+        floor, maximum = self.floors[floor.index], self.layout.search_maximum
+        return self._derive_value(
+            self._progress, snapshot, floor, lambda volume: measure_progress(volume, floor, maximum)
+        )
 
     def get_interior(self, snapshot: Snapshot, floor: Floor) -> Interior:
-        key = floor.index, floor.deck
-        plan, interior = self.get_floor_plan(snapshot, floor), self._interiors.get(key)
-        if interior is None or interior.plan is not plan:
-            with self._volume_lock:
-                self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
-                interior = find_interior(self._volume, plan, self.layout.entrance)
-            self._interiors[key] = interior
-        return interior
+        plan, entrance = self.get_floor_plan(snapshot, floor), self.layout.entrance
+        return self._derive_value(
+            self._interiors, snapshot, floor, lambda volume: find_interior(volume, plan, entrance)
+        )
 
     def copy_cells(self, snapshot: Snapshot, floor: Floor) -> NDArray[np.uint8]:
         """Return the cells of the whole grid. Only those around `floor` are of `snapshot`."""
-        with self._volume_lock:
-            self._volume.update_tiles(snapshot, list_source_tiles(self.grid, floor))
-            return self._volume.cells.copy()
+        with self._volumes.open_volume(snapshot, self._list_input_tiles(floor)) as volume:
+            return volume.cells.copy()
 
     def mark_searched(self, snapshot: Snapshot, plan: FloorPlan) -> NDArray[np.bool_]:
         """Mark the floor of `plan` that a detector has seen from near enough to find a person."""
@@ -290,7 +270,7 @@ class TabletMap:
         """`start` is a point in open space; by default the entrance."""
         self.check_position(x_m, y_m)
         plan = self.select_plan(snapshot, floor, z_m)
-        planner = self._get_planner(snapshot, body)
+        planner = self.planners.get_planner(snapshot, body)
         return planner.find_route(start or self.layout.entrance, plan, x_m, y_m, hazards or {}, z_m)
 
     def answer_route(self, snapshot: Snapshot, request: RouteRequest) -> Route:
@@ -305,16 +285,16 @@ class TabletMap:
 
     def list_reachable_floors(self, snapshot: Snapshot) -> list[int]:
         """Return the floors that a route for DEFAULT_PERSON reaches from the entrance."""
-        sequences = [view.sequence for view in snapshot.views.values()]
-        cached_sequences, floors = self._reachable_floors
-        if sequences != cached_sequences:
-            planner = self._get_planner(snapshot, DEFAULT_PERSON)
+
+        def search_floors() -> list[int]:
             interiors = {
                 floor: self.get_interior(snapshot, floor).is_inside for floor in self.floors
             }
-            floors = planner.list_reachable_floors(self.layout.entrance, interiors)
-            self._reachable_floors = sequences, floors
-        return floors
+            planner = self.planners.get_planner(snapshot, DEFAULT_PERSON)
+            return planner.list_reachable_floors(self.layout.entrance, interiors)
+
+        key = snapshot.views, snapshot.radius_codes
+        return self._reachable_floors.get_value(None, key, search_floors)
 
     def resolve_ends(
         self, snapshot: Snapshot, floors: list[Floor], taps: list[Vector]
@@ -346,24 +326,39 @@ class TabletMap:
         load_route_kernels()
         load_atlas_kernels(self.grid)
 
-    def _get_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
-        key = body, (*(view.sequence for view in snapshot.views.values()), *snapshot.radius_codes)
-        with self._planner_lock:
-            if key not in self._planners:
-                self._planners[key] = RoutePlanner(self._copy_volume(snapshot), body)
-                if len(self._planners) > _CACHED_PLANNER_COUNT:
-                    del self._planners[next(iter(self._planners))]
-            return self._planners[key]
+    def _derive_value(
+        self,
+        cache: SharedCache[_Value],
+        snapshot: Snapshot,
+        floor: Floor,
+        compute: Callable[[Volume], _Value],
+        other_input: object = None,
+    ) -> _Value:
+        """Return `compute` of the tiles around `floor`, which runs only if an input has changed."""
+        tiles = self._list_input_tiles(floor)
+
+        def compute_value() -> _Value:
+            self._decode_tiles(snapshot, tiles)
+            with self._volumes.open_volume(snapshot, tiles) as volume:
+                return compute(volume)
+
+        views, codes = map(snapshot.views.get, tiles), snapshot.radius_codes
+        key = floor, list(views), codes[tiles.start : tiles.stop], other_input
+        return cache.get_value((floor.index, floor.deck), key, compute_value)
+
+    def _list_input_tiles(self, floor: Floor) -> range:
+        """The unseen spaces of the lowest floor extend to the bottom of the grid."""
+        tiles = list_source_tiles(self.grid, floor)
+        return tiles if floor.index else range(tiles.stop)
 
     def _copy_volume(self, snapshot: Snapshot) -> Volume:
         tiles = range(self.grid.tile_count)
         self._decode_tiles(snapshot, tiles)
-        with self._volume_lock:
-            self._volume.update_tiles(snapshot, tiles)
-            return self._volume.copy()
+        with self._volumes.open_volume(snapshot, tiles) as volume:
+            return volume.copy()
 
     def _decode_tiles(self, snapshot: Snapshot, tiles: range) -> None:
-        """Fill the cache outside the lock, so that a long request does not block a short one."""
+        """Fill the cache without a volume, so that a long request does not block a short one."""
         for tile in tiles:
             if view := snapshot.views.get(tile):
                 self.get_geometry(view)

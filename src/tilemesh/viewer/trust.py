@@ -116,11 +116,13 @@ def _list_states(
 ) -> list[Freshness]:
     timeout_s = _STALE_TIMEOUT_FACTOR * layout.silence_timeout_s
     synced_at = {shard: t for shard, t in enumerate(status.shard_synced_s) if t is not None}
+    can_report = can_save and not snapshot.storage_failure
+    reported = {s for s, t in synced_at.items() if can_report and snapshot.t - t <= timeout_s}
     doubtful_tiles, states = {*status.outdated_tiles, *cut_off_tiles}, []
+    mapped_tiles = snapshot.list_mapped_tiles()
     for tile, shard in enumerate(layout.tile_shards):
-        is_reported = shard in synced_at and snapshot.t - synced_at[shard] <= timeout_s
-        is_reported &= can_save and not (snapshot.storage_failure or tile in doubtful_tiles)
-        if snapshot.is_mapped(tile):
+        is_reported = shard in reported and tile not in doubtful_tiles
+        if tile in mapped_tiles:
             states.append(Freshness.RECEIVED if is_reported else Freshness.STALE)
         elif shard in synced_at or tile in doubtful_tiles:
             states.append(Freshness.UNMAPPED if is_reported else Freshness.UNAVAILABLE)

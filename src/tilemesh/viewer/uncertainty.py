@@ -17,6 +17,8 @@ _MIN_FACING_COSINE: Final = 0.7
 _MIN_WALL_AREA_M2: Final = 0.5
 _MIN_WALL_FRACTION: Final = 0.04
 """Of the area that faces the other axis, whose roughness gives less."""
+_RADII_M: Final = [max(round(n * UNCERTAINTY_UNIT_M, 2), BASE_UNCERTAINTY_M) for n in range(256)]
+"""By code."""
 
 
 def get_tile_uncertainty(snapshot: Snapshot, tile: int) -> float:
@@ -24,7 +26,7 @@ def get_tile_uncertainty(snapshot: Snapshot, tile: int) -> float:
     if tile not in snapshot.views:
         return 0.0
     codes = snapshot.radius_codes
-    return max(round(codes[tile] * UNCERTAINTY_UNIT_M, 2) if codes else 0, BASE_UNCERTAINTY_M)
+    return _RADII_M[codes[tile] if codes else 0]
 
 
 def compute_region_uncertainties(

@@ -110,19 +110,19 @@ def list_unseen_spaces(
 def _list_openings(
     is_boundary: NDArray[np.bool_], corner: NDArray[np.float64], cell_m: float
 ) -> list[Opening]:
+    if np.count_nonzero(is_boundary) * cell_m**2 < _MIN_OPENING_AREA_M2:
+        return []
     labels = ndimage.label(is_boundary, np.ones((3, 3, 3), bool))[0]
     openings = []
     for coordinates in ndimage.value_indices(labels, ignore_value=0).values():
-        indices = np.column_stack(coordinates)
-        if len(indices) * cell_m**2 < _MIN_OPENING_AREA_M2:
+        if len(coordinates[0]) * cell_m**2 < _MIN_OPENING_AREA_M2:
             continue
-        indices = indices[np.argsort(indices[:, 2], kind="stable")]
-        columns = indices[:, :2] // _OUTLINE_SPACING_CELLS
-        indices = indices[np.unique(columns, axis=0, return_index=True)[1]]
-        position, *outline = (
-            _round_point(corner + (index + np.array([0.5, 0.5, 0])) * cell_m)
-            for index in (_find_central_index(indices), *indices)
-        )
+        indices = np.column_stack(coordinates)[np.argsort(coordinates[2], kind="stable")]
+        x, y = indices[:, :2].T // _OUTLINE_SPACING_CELLS
+        indices = indices[np.unique(x * labels.shape[1] + y, return_index=True)[1]]
+        indices = np.vstack([_find_central_index(indices), indices])
+        points = (corner + (indices + np.array([0.5, 0.5, 0])) * cell_m).round(2)
+        position, *outline = map(tuple, points.tolist())
         openings.append(Opening(position, outline))
     return openings
 

@@ -6,13 +6,15 @@ where open space ends within an occupied cell, and never adds an unknown cell to
 
 import copy
 import math
-from collections.abc import Callable, Iterable
+import queue
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.verification.layer import UPRIGHT_HEADROOM_M, Verdict
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import (
@@ -46,7 +48,7 @@ STEP_RADIUS_PIXELS: Final = 3
 """Within this distance, stairs span over MAX_CLIMB_M, and a single step does not."""
 SLAB_CELLS: Final = 0.5
 """The assumed thickness of a slab or a flight of stairs that was seen from one side only."""
-_MIN_SHEET_CELLS: Final = 0.05
+MIN_SHEET_CELLS: Final = 0.05
 """Crossings that are nearer to each other are the same side of a slab."""
 
 
@@ -56,7 +58,7 @@ class Volume:
     def __init__(self, grid: TileGrid, get_geometry: Callable[[StoredView], TileGeometry]) -> None:
         self.grid = grid
         self._get_geometry = get_geometry
-        self._sequences = [0] * grid.tile_count
+        self._views: list[StoredView | None] = [None] * grid.tile_count
         self.cells = np.zeros(np.multiply(grid.shape, TILE_CELLS), np.uint8)
         self.crossings = np.zeros(
             (*np.multiply(grid.shape, TILE_CROSSINGS), len(CROSSING_CHANNELS)), np.uint8
@@ -67,7 +69,7 @@ class Volume:
 
     def copy(self) -> "Volume":
         volume = copy.copy(self)
-        volume._sequences = self._sequences.copy()
+        volume._views = self._views.copy()
         volume.cells, volume.crossings = self.cells.copy(), self.crossings.copy()
         volume.verdicts = self.verdicts.copy()
         return volume
@@ -79,16 +81,14 @@ class Volume:
         excess_m = (codes * UNCERTAINTY_UNIT_M - BASE_UNCERTAINTY_M - 1e-6).clip(0)
         margins = np.ceil(excess_m / pixel_m).clip(max=255).astype(np.uint8)
         margins = margins.reshape(grid.shape[::-1]).T.repeat(TILE_CELLS[2], 2)[:, :, layers]
-        margins = margins.repeat(TILE_CROSSINGS[0], 0).repeat(TILE_CROSSINGS[1], 1)
-        return limit_verdicts(self.verdicts[:, :, layers], margins)
+        return limit_verdicts(*map(np.ascontiguousarray, (self.verdicts[:, :, layers], margins)))
 
     def update_tiles(self, snapshot: Snapshot, tiles: Iterable[int]) -> None:
         """Make `tiles` equal to their content in `snapshot`."""
         self.radius_codes = snapshot.radius_codes
         for tile in tiles:
-            if snapshot.get_sequence(tile) == self._sequences[tile]:
+            if (view := snapshot.views.get(tile)) is self._views[tile]:
                 continue
-            view = snapshot.views.get(tile)
             geometry = self._get_geometry(view) if view else None
             cells, crossings = (
                 (geometry.cells, geometry.crossings) if geometry else (CELL_UNKNOWN, 0)
@@ -97,7 +97,29 @@ class Volume:
             self.crossings[get_tile_slices(self.grid, tile, TILE_CROSSINGS)] = crossings
             verdicts = geometry.verdicts if geometry else Verdict.UNVERIFIED
             self.verdicts[get_tile_slices(self.grid, tile, TILE_CROSSINGS)] = verdicts
-            self._sequences[tile] = snapshot.get_sequence(tile)
+            self._views[tile] = view
+
+
+class VolumePool:
+    """Lets `size` threads compute at once, each on its own snapshot."""
+
+    def __init__(
+        self, grid: TileGrid, get_geometry: Callable[[StoredView], TileGeometry], size: int
+    ) -> None:
+        # The last one is taken first, so the memory of the others is touched only under load.
+        self._volumes = queue.LifoQueue[Volume]()
+        for _ in range(size):
+            self._volumes.put(Volume(grid, get_geometry))
+
+    @contextmanager
+    def open_volume(self, snapshot: Snapshot, tiles: Iterable[int]) -> Iterator[Volume]:
+        """Yield a volume in which `tiles` are those of `snapshot`. Calls must not be nested."""
+        volume = self._volumes.get()
+        try:
+            volume.update_tiles(snapshot, tiles)
+            yield volume
+        finally:
+            self._volumes.put(volume)
 
 
 @compile_kernel(nogil=True)
@@ -131,7 +153,7 @@ def refine_cells(cells: NDArray[np.uint8], crossings: NDArray[np.uint8]) -> NDAr
 
 def close_barriers(refined: NDArray[np.uint8], verdicts: NDArray[np.uint8], cell_m: float) -> None:
     """Make the free pixels of `refined` unknown where a scout has hit a bar above the floor."""
-    x, y, z = np.nonzero(verdicts == Verdict.BARRIER)
+    x, y, z = np.unravel_index(np.flatnonzero(verdicts == Verdict.BARRIER.value), verdicts.shape)
     for offset in range(1, math.ceil(UPRIGHT_HEADROOM_M / cell_m)):
         pixels = x, y, np.minimum(z + offset, refined.shape[2] - 1)
         refined[pixels] = np.where(refined[pixels] == CELL_FREE, CELL_UNKNOWN, refined[pixels])
@@ -145,7 +167,16 @@ def compute_flight_cells(cells: NDArray[np.uint8], refined: NDArray[np.uint8]) -
     return cells
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
+def has_cell(column: NDArray[np.uint8], first: int, stop: int, value: int) -> bool:
+    """Return whether `column[first:stop]` has `value`. `first` is not negative."""
+    is_found = False
+    for layer in range(first, min(stop, len(column))):
+        is_found |= column[layer] == value
+    return is_found
+
+
+@compile_inline_kernel
 def find_run_end(column: NDArray[np.uint8], layer: int) -> int:
     """Return the first layer at or above `layer` that is not free."""
     while layer < len(column) and column[layer] == CELL_FREE:
@@ -153,7 +184,7 @@ def find_run_end(column: NDArray[np.uint8], layer: int) -> int:
     return layer
 
 
-@compile_kernel(nogil=True)
+@compile_kernel(inline=True)
 def probe_floor(
     column: NDArray[np.uint8],
     line: NDArray[np.uint8],
@@ -178,7 +209,7 @@ def probe_floor(
     return math.nan, free_layer
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer: int) -> float:
     """Return the height up to which a run of free cells that stops at `end_layer` is open."""
     last = line[end_layer - 1]
@@ -191,12 +222,12 @@ def probe_ceiling(column: NDArray[np.uint8], line: NDArray[np.uint8], end_layer:
     height = end_layer + max(codes[CEILING] - 1, 0) / CROSSING_STEPS
     if codes[FLOOR] and not codes[IS_UNDERSIDE]:
         top = end_layer + (codes[FLOOR] - 1) / CROSSING_STEPS
-        if top - height < _MIN_SHEET_CELLS:
+        if top - height < MIN_SHEET_CELLS:
             return float(min(end_layer, top - SLAB_CELLS))
     return float(height)
 
 
-@compile_kernel(nogil=True)
+@compile_inline_kernel
 def probe_obstacle(line: NDArray[np.uint8], layer: int) -> float:
     """Return the height of the pixel's highest surface below `layer`, or 0 if there is none."""
     for current in range(layer - 1, -1, -1):

@@ -238,9 +238,9 @@ def build_report(
         peak_radio_kbit_s=max((r.counters.peak_radio_kbit_s for r in records), default=0.0),
         peak_pss_bytes=run.peak_pss_bytes,
         air_bytes=dict(zip(AIR_CLASSES, map(int, air_bytes), strict=True)),
-        air_bytes_at_usable=_count_sent_bytes(nodes, scores.time_to_usable_s),
+        air_bytes_at_usable=count_sent_bytes(nodes, scores.time_to_usable_s),
         tablet_bytes=int(nodes[TABLET_ID].received_bytes[-1].sum()),
-        tablet_bytes_at_usable=_count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
+        tablet_bytes_at_usable=count_received_bytes(nodes[TABLET_ID], scores.time_to_usable_s),
         faults=run.faults,
         frames_collided=sum(record.counters.frames_collided for record in records),
         drone_collision_count=len(run.collisions),
@@ -318,7 +318,7 @@ def _find_peak_drone_memory(nodes: Sequence[NodeSeries]) -> int:
     return max((record.counters.peak_memory_bytes for record in records), default=0)
 
 
-def _count_sent_bytes(nodes: Sequence[NodeSeries], until_s: float | None) -> dict[str, int] | None:
+def count_sent_bytes(nodes: Sequence[NodeSeries], until_s: float | None) -> dict[str, int] | None:
     if until_s is None:
         return None
     counts = {
@@ -328,7 +328,7 @@ def _count_sent_bytes(nodes: Sequence[NodeSeries], until_s: float | None) -> dic
     return counts | {"total": sum(counts.values())}
 
 
-def _count_received_bytes(node: NodeSeries, until_s: float | None) -> int | None:
+def count_received_bytes(node: NodeSeries, until_s: float | None) -> int | None:
     if until_s is None:
         return None
     return int(np.interp(until_s, node.times_s, node.received_bytes.sum(axis=1)))

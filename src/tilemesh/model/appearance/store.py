@@ -41,7 +41,7 @@ _UNSEEN_SHARE: Final = 1 / 3
 _MIN_VOXEL_AGE_S: Final = 60.0
 """Voxels wait this long, or half the time since the first frame: one fit of many frames is better
 than the mean of several fits. Out of sight they wait `_UNSEEN_SHARE` of that."""
-_URGENT_VOXEL_AGE_S: Final = 3.0
+_PRIORITY_VOXEL_AGE_S: Final = 3.0
 _MAX_MARKING_BYTES: Final = 60_000
 """More would displace the frames that find holes, on a site where all surface has high contrast."""
 _MAX_PICTURE_TILE_COUNT: Final = 12
@@ -139,11 +139,11 @@ class AppearanceStore:
             del self._picture_cells[next(iter(self._picture_cells))]
         self.add_features(tile, _NO_BLOCKS)
 
-    def has_due_samples(self, now: float, is_urgent: Callable[[int], bool]) -> bool:
-        return bool(self._batches) or self._find_due_tile(now, is_urgent) is not None
+    def has_due_samples(self, now: float, has_priority: Callable[[int], bool]) -> bool:
+        return bool(self._batches) or self._find_due_tile(now, has_priority) is not None
 
     def train_batch(
-        self, now: float = math.inf, is_urgent: Callable[[int], bool] = lambda tile: False
+        self, now: float = math.inf, has_priority: Callable[[int], bool] = lambda tile: False
     ) -> bool:
         """Project one tile that is due, or train one batch of it. Return False if none is due."""
         if self._batches:
@@ -153,7 +153,7 @@ class AppearanceStore:
             self.add_features(
                 tile, blocks, 0 if self._find_markings(tile, blocks).any() else math.inf
             )
-        elif (due_tile := self._find_due_tile(now, is_urgent)) is not None:
+        elif (due_tile := self._find_due_tile(now, has_priority)) is not None:
             self._queue_batches(due_tile, has_bulk=True)
         else:
             return False
@@ -217,10 +217,10 @@ class AppearanceStore:
         is_picture = selection.find_picture_blocks(blocks, self.get_picture_cells(tile))
         return selection.find_marking_candidates(variances) | is_picture
 
-    def _find_due_tile(self, now: float, is_urgent: Callable[[int], bool]) -> int | None:
+    def _find_due_tile(self, now: float, has_priority: Callable[[int], bool]) -> int | None:
         for tile, buffer in self._buffers.items():
             wait_s = max(_MIN_VOXEL_AGE_S, (buffer.last_seen_s - self._start_s) / 2)
-            max_age_s = _URGENT_VOXEL_AGE_S if is_urgent(tile) else wait_s
+            max_age_s = _PRIORITY_VOXEL_AGE_S if has_priority(tile) else wait_s
             if (
                 self._sample_bytes > self._budget_bytes
                 or len(buffer.voxels) >= _MAX_TILE_VOXELS

@@ -105,6 +105,19 @@ def _sort_keys(items: Integers) -> Integers:
 
 
 @compile_kernel
+def _count_new_voxels(voxels: Records, keys: Integers) -> int:
+    """Count the positions of the sorted `keys` that `voxels` lack, so that one copy suffices."""
+    count, cursor, previous = 0, 0, -1
+    for item in keys:
+        position = item >> 31 >> _POSITION_SHIFT
+        while cursor < len(voxels) and voxels[cursor].key >> _POSITION_SHIFT <= position:
+            previous, cursor = as_int(voxels[cursor].key) >> _POSITION_SHIFT, cursor + 1
+        count += position != previous
+        previous = position
+    return count
+
+
+@compile_kernel
 def accumulate_samples(
     voxels: Records, samples: Records, camera: tuple[float, float, float], focal_length: float
 ) -> Records:
@@ -113,7 +126,8 @@ def accumulate_samples(
     for index in range(len(samples)):
         keys[index] = _create_key(samples[index], camera, focal_length) << 31 | index
     keys = _sort_keys(keys)
-    merged, count, cursor = np.zeros(len(voxels) + len(samples), VOXEL_DTYPE), 0, 0
+    merged = np.zeros(len(voxels) + _count_new_voxels(voxels, keys), VOXEL_DTYPE)
+    count = cursor = 0
     for item in keys:
         key, index = item >> 31, item & (1 << 31) - 1
         position = key >> _POSITION_SHIFT
@@ -124,4 +138,4 @@ def accumulate_samples(
         _add_sample(merged[count - 1], samples[index], key)
     for index in range(cursor, len(voxels)):
         merged[count + index - cursor] = voxels[index]
-    return merged[: count + len(voxels) - cursor].copy()
+    return merged

@@ -1,8 +1,9 @@
 """Finds the cells of obstacles that can stand between a frame's rays, such as bars and rails.
 
 Most rays through a patch of such an obstacle miss it although it is there. A *thin return* is a
-narrow run of pixels with a more distant background on both sides. Its cell becomes a *thin cell*,
-which deltas and views carry to every scout. `ray_votes` has a stricter test for the patches there.
+narrow run of pixels with a more distant background on both sides, and is more than one pixel. Its
+cell becomes a *thin cell*, which deltas and views carry to every scout. `ray_votes` has a stricter
+test for the patches there.
 """
 
 from typing import Final
@@ -94,6 +95,21 @@ def _adjoins_wide_surface(
 
 
 @compile_kernel
+def _has_narrow_neighbor(pixels: Pixels, row: int, column: int, max_length: int, gap: int) -> bool:
+    """Return whether an adjacent pixel, at any depth, is in a narrow run too.
+
+    On a slanted surface, `depth_filter` keeps a single outlier if it agrees with the nearer row.
+    """
+    for i in range(row - 1, row + 2):
+        for j in range(column - 1, column + 2):
+            if (i != row or j != column) and _get_depth_code(pixels, i, j):
+                for axis in range(2):
+                    if _is_narrow_run(pixels, i, j, axis, max_length, gap):
+                        return True
+    return False
+
+
+@compile_kernel
 def find_thin_returns(
     pixels: Pixels,
     position: tuple[float, float, float],
@@ -117,8 +133,11 @@ def find_thin_returns(
         gap = int(max(_MIN_GAP_CELLS / cells_per_code, _MIN_GAP_SHARE * code))
         for axis in range(2):
             max_length = max(1, int(_MAX_WIDTH_CELLS * (fx if axis else fy) / depth))
-            if _is_narrow_run(pixels, row, column, axis, max_length, gap):
-                is_thin |= not _adjoins_wide_surface(pixels, row, column, axis, max_length, gap)
+            is_thin = is_thin or (
+                _is_narrow_run(pixels, row, column, axis, max_length, gap)
+                and _has_narrow_neighbor(pixels, row, column, max_length, gap)
+                and not _adjoins_wide_surface(pixels, row, column, axis, max_length, gap)
+            )
         if is_thin:
             ray = rotate_vector(
                 rotation, depth * (column - cx) / fx, depth * (row - cy) / fy, depth

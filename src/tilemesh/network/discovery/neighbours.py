@@ -283,7 +283,7 @@ class NeighbourTable:
         elif radio.shared_channel:
             hops += _CONTENTION_HOPS * share**3
         if link:
-            link.is_fragile = is_moving and share > _STRONG_SHARE
+            link.is_marginal = is_moving and share > _STRONG_SHARE
             excess = _GOOD_DELIVERY_RATE / (1.01 - link.loss_rate) - 1
             hops += min(_MAX_LOSS_HOPS, max(0.0, excess))
         entry.link_cost = round(HOP_COST * hops)

@@ -23,7 +23,7 @@ LINK_TIMEOUT_S: Final = 2.5
 
 _MIN_ATTEMPT_COUNT: Final = 24
 """A link fails only after this many unanswered attempts, so congestion alone does not fail it."""
-_FRAGILE_ATTEMPT_COUNT: Final = 5
+_MARGINAL_ATTEMPT_COUNT: Final = 5
 _SCOUT_TIMEOUT_S: Final = 1.0
 _HELLO_ATTEMPT_COUNT: Final = 8
 """What a hello counts as, if it was acknowledged but not answered."""
@@ -101,7 +101,7 @@ class Link:
         "is_control_due",
         "is_down",
         "is_established",
-        "is_fragile",
+        "is_marginal",
         "last_heard_at",
         "last_sent_at",
         "loss_rate",
@@ -123,7 +123,7 @@ class Link:
         """By token, the frames in the transceiver; None for a hello."""
         self.is_down = False
         """The last attempt to use this link failed, and it has not been seen to work since."""
-        self.is_fragile = False
+        self.is_marginal = False
         """An end moves and the signal is weak, so that the first silence suspends the link."""
         self.loss_rate = _INITIAL_LOSS_RATE
         """The share of the transceiver's attempts that get no answer."""
@@ -470,7 +470,7 @@ class Link:
         has_expired = self.get_silence_s(now) >= (_SCOUT_TIMEOUT_S if is_scout else LINK_TIMEOUT_S)
         if has_expired and self._attempt_count >= _MIN_ATTEMPT_COUNT:
             self.close()
-        elif is_heard or not self.is_fragile or self._attempt_count < _FRAGILE_ATTEMPT_COUNT:
+        elif is_heard or not self.is_marginal or self._attempt_count < _MARGINAL_ATTEMPT_COUNT:
             return False
         elif self.is_established and not self._has_fragments():
             self._return_packets()  # The session stays, for when the peer is heard again.

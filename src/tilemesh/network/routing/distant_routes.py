@@ -22,6 +22,8 @@ _SCOPE_DISTANCE: Final = 1.25
 _COST_PER_RANGE: Final = 2 * HOP_COST
 _OFFER_DISTANCE: Final = 1.5
 """In radio ranges. The offers for a farther relay are tens of seconds old on a busy mesh."""
+_LINK_DISTANCE: Final = 0.9
+"""In radio ranges. A dead end this near to a relay's position mostly means that it is dead."""
 _DETOUR_RATIO: Final = 1.5
 _FLYING_RECORD_LIFETIME_S: Final = 10.0
 
@@ -94,18 +96,28 @@ class PositionGuide:
         straight_cost = HOP_COST + _COST_PER_RANGE * self._measure_distance(now, target)
         return path.cost > _DETOUR_RATIO * straight_cost
 
+    def is_in_range(self, now: float, target: int) -> bool:
+        """Return whether `target` is expected within one hop, or has no known position."""
+        return self._measure_distance(now, target) <= _LINK_DISTANCE
+
     def list_candidates(
         self, now: float, target: int, entries: list[NeighbourEntry]
     ) -> list[Candidate]:
-        """Return the relays among `entries` that are nearer to `target`."""
+        """Return the relays among `entries`, with the costs of their distances from `target`."""
         if (goal := self._locate_target(now, target)) is None:
             return []
-        own_cost = self._compute_cost(self._neighbours.position, goal)
-        candidates = (
+        return [
             (self._compute_cost(decode_position(entry.position, self._plan.entrance), goal), entry)
             for entry in entries
             if entry.is_relay
-        )
+        ]
+
+    def list_nearer_candidates(
+        self, now: float, target: int, entries: list[NeighbourEntry]
+    ) -> list[Candidate]:
+        """Return the relays among `entries` that are nearer to `target` than this node is."""
+        own_cost = POSITION_BASE_COST + round(_COST_PER_RANGE * self._measure_distance(now, target))
+        candidates = self.list_candidates(now, target, entries)
         return [
             (min(cost, UNREACHABLE - 1), entry) for cost, entry in candidates if cost < own_cost
         ]

@@ -5,8 +5,10 @@
 3. the neighbours that are nearer to its position;
 4. the reverse path of its latest packet.
 
-At a dead end, a relay requests a route. All relays then have the target in their scope for a while.
-A reverse path that is far longer than a straight one shows a dead end, and precedes positions.
+At a dead end, where no neighbour is nearer, a packet makes a detour through the least distant one.
+A relay that cannot forward it even so requests a route. All relays then have the target in their
+scope for a while, and its offers precede such detours. A reverse path that is far longer than a
+straight one shows a dead end, and precedes positions.
 
 A packet carries the cost that its last hop expected of this one. A hop that cannot lower that
 bound makes a detour: it adds itself to a list of nodes to which the packet never returns. The list
@@ -43,6 +45,8 @@ _UNKNOWN_ROUTE_COST: Final = 3 * HOP_COST // 2
 """A scout assumes that any relay is at most this much farther than the best that it knows of."""
 _STARTUP_INTERVAL_COUNT: Final = 3
 _ROUTE_WAIT_S: Final = 3.0
+_MAX_STALE_DETOUR_COUNT: Final = 3
+"""A packet with this many detours gets no more for a cost above its bound, only at a dead end."""
 _LIVENESS_S: Final = 7.0
 _LIVENESS_HOP_S: Final = 0.6
 """Times the squared cost. With an older sequence number, a target gets only one detour."""
@@ -149,14 +153,24 @@ class Router:
                 return link
         excluded = packet.detours + (packet.upstream,) * self.is_starting(now)
         entries = [e for e in self._neighbours.list_usable() if e.node_id not in excluded]
-        if candidates := self._list_distant_candidates(
-            now, packet, target, entries
-        ) or self._list_offers(target, entries):
+        if self._follows_positions(now, packet, target):
+            others = [entry for entry in entries if entry.node_id != packet.upstream]
+            candidates = self._guide.list_nearer_candidates(now, target, others)
+            is_requested = target in self._neighbours.destinations.requests.requested_at
+            if not (candidates or is_requested) and (
+                detour := self._leave_dead_end(now, packet, target, entries)
+            ):
+                return detour
+        else:
+            candidates = []
+        if candidates := candidates or self._list_offers(target, entries):
             chosen = self._choose_neighbour(now, packet, target, candidates)
         else:
             chosen = self._choose_unoffered_link(now, packet, target, entries)
         if chosen is None and self._context.is_router(self._node_id):
-            self._request_route(now, target)
+            chosen = self._leave_dead_end(now, packet, target, entries)
+            if chosen is None:
+                self._request_route(now, target)
         return chosen
 
     def is_starting(self, now: float) -> bool:
@@ -194,20 +208,32 @@ class Router:
         path = self.reverse_paths.get_path(target)
         return bool(path and self._guide.is_detour(now, target, path))
 
-    def _list_distant_candidates(
-        self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
-    ) -> list[Candidate]:
+    def _follows_positions(self, now: float, packet: Packet, target: int) -> bool:
         """A packet that has begun to follow offers or a reverse path continues to."""
-        if (
+        return not (
             packet.bound < POSITION_BASE_COST
             or not self._context.is_router(self._node_id)
             or target in self._neighbours.entries
             or self._guide.has_current_offers(now, target)
             or self._has_dead_end(now, target)
+        )
+
+    def _leave_dead_end(
+        self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
+    ) -> Link | None:
+        """Make a detour through the relay that is least distant from `target`, even upstream."""
+        detours = packet.detours + (self._node_id,) * (self._node_id not in packet.detours)
+        if (
+            len(detours) > MAX_DETOUR_COUNT
+            or target in self._neighbours.entries
+            or self._guide.is_in_range(now, target)
+            or not (candidates := self._guide.list_candidates(now, target, entries))
         ):
-            return []
-        entries = [entry for entry in entries if entry.node_id != packet.upstream]
-        return self._guide.list_candidates(now, target, entries)
+            return None
+        _, peer = self._select_cheapest(now, packet, candidates)
+        packet.detours, packet.next_bound = detours, UNREACHABLE
+        self._context.counters["detours"] += 1
+        return self._neighbours.get_link(now, peer)
 
     def _choose_unoffered_link(
         self, now: float, packet: Packet, target: int, entries: list[NeighbourEntry]
@@ -220,7 +246,7 @@ class Router:
             return None if target in self._context.scout_ids else self._table.get_link(target)
         is_routed = packet.bound < POSITION_BASE_COST
         if not (candidates and (is_routed or self._has_dead_end(now, target))):
-            candidates = self._guide.list_candidates(now, target, entries) or candidates
+            candidates = self._guide.list_nearer_candidates(now, target, entries) or candidates
         return self._choose_neighbour(now, packet, target, candidates) if candidates else None
 
     def _request_route(self, now: float, target: int) -> None:
@@ -256,15 +282,7 @@ class Router:
         is_for_tablet = packet.destination in self._context.tablet_ids
         slack = is_for_tablet and not PRIORITY_CLASSES >> packet.traffic_class & 1
         limit = max(own_cost, min(own_cost + slack, packet.bound))
-        _, cost, peer = min(
-            (
-                cost + entry.link_cost + HOP_COST * self._compute_penalty(now, packet, entry),
-                cost,
-                entry.node_id,
-            )
-            for cost, entry in candidates
-            if cost < limit
-        )
+        cost, peer = self._select_cheapest(now, packet, [c for c in candidates if c[0] < limit])
         if cost and cost >= packet.bound and self._node_id not in packet.detours:
             path = self.reverse_paths.get_path(target)
             alive_at = max(
@@ -273,7 +291,7 @@ class Router:
             is_alive = now - alive_at < _LIVENESS_S + _LIVENESS_HOP_S * (own_cost / HOP_COST) ** 2
             link = self._table.links.get(target)
             is_alive &= not (link and link.is_down)
-            if len(packet.detours) >= (MAX_DETOUR_COUNT if is_alive else 1):
+            if len(packet.detours) >= (_MAX_STALE_DETOUR_COUNT if is_alive else 1):
                 return None
             packet.detours += (self._node_id,)
             self._context.counters["detours"] += 1
@@ -281,6 +299,20 @@ class Router:
         if not self._context.is_router(self._node_id):
             packet.next_bound = UNREACHABLE
         return self._neighbours.get_link(now, peer)
+
+    def _select_cheapest(
+        self, now: float, packet: Packet, candidates: list[Candidate]
+    ) -> tuple[int, int]:
+        """Return the cost and the id of the best candidate, by the present state of its link."""
+        _, cost, peer = min(
+            (
+                cost + entry.link_cost + HOP_COST * self._compute_penalty(now, packet, entry),
+                cost,
+                entry.node_id,
+            )
+            for cost, entry in candidates
+        )
+        return cost, peer
 
     def _compute_penalty(self, now: float, packet: Packet, entry: NeighbourEntry) -> float:
         """Return what the present state of the link to `entry` adds to its cost."""

@@ -109,12 +109,15 @@ def _find_departure(
     has granted. Its own turns and frames with priority wait less.
     """
     state, frame_s = units.states[node], units.frame_time_s
-    if units.peers[node, slot.peer].turn and state.credit_s > -units.tuning.turn_debt * frame_s:
+    if (
+        units.peers[node, slot.peer].turn
+        and state.credit_s > -units.tuning.max_deficit_frames * frame_s
+    ):
         return now
     is_due = slot.due_s <= now
-    debt_s = -state.credit_s - units.tuning.priority_debt * frame_s * is_due
-    if debt_s > EPSILON_S:
-        return float(now + debt_s * _get_listening_ratio(channel, units, state, now))
+    deficit_s = -state.credit_s - units.tuning.max_priority_deficit_frames * frame_s * is_due
+    if deficit_s > EPSILON_S:
+        return float(now + deficit_s * _get_listening_ratio(channel, units, state, now))
     deadline_s = state.sent_s + units.tuning.max_deferral * frame_s / (1 + 3 * is_due)
     if now < state.reserved_until_s[0]:
         for index in range(GRANT_COUNT):
@@ -127,7 +130,7 @@ def _find_departure(
 @compile_inner_kernel
 def _get_listening_ratio(channel: Phy, units: Transceivers, state: Record, now: float) -> float:
     """Return the time for which a radio listens, per time that it has sent."""
-    is_in_demand = now - state.heard_s < DEMAND_MEMORY * units.frame_time_s
+    is_in_demand = now - state.received_at < DEMAND_MEMORY * units.frame_time_s
     tuning = units.tuning
     if not is_in_demand:
         return tuning.idle_listening_ratio

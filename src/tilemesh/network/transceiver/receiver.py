@@ -55,10 +55,13 @@ def handle_frame(channel: Phy, units: Transceivers, node: int, signal: Record) -
         return
     is_new = kind != PROBE
     if signal.recipient != EVERY_NODE:
-        if block != peer.received_block or now - peer.heard_s > BLOCK_EXPIRY * units.frame_time_s:
+        if (
+            block != peer.received_block
+            or now - peer.received_at > BLOCK_EXPIRY * units.frame_time_s
+        ):
             peer.received_block, peer.bitmap, peer.is_rejected = block, 0, False
         is_rejected = kind == DATA or (kind == PROBE and peer.is_rejected)
-        peer.heard_s, peer.is_rejected = now, is_rejected and not peer.is_accepted
+        peer.received_at, peer.is_rejected = now, is_rejected and not peer.is_accepted
         bit = 1 << get_bits(header, 5, 3)
         is_new = is_new and not peer.is_rejected and not peer.bitmap & bit
         peer.bitmap |= bit * is_new
@@ -69,7 +72,7 @@ def handle_frame(channel: Phy, units: Transceivers, node: int, signal: Record) -
         remainder = get_bits(header, 9, 6) * REMAINDER_UNIT
         peer.missing_count = math.ceil(remainder - EPSILON_S)
         if kind == HANDSHAKE or peer.backlog or signal.length > MAX_NOTICE_BYTES:
-            state.heard_s = now
+            state.received_at = now
         for index in range(get_bits(header, 5, 3)):
             peer.missing_count += not peer.bitmap >> index & 1
         peer.ack_s = now + remainder * (units.frame_time_s + 1000 * EPSILON_S)

@@ -78,7 +78,7 @@ TRANSCEIVER: Final = np.dtype(
         ("credited_s", "f8"),
         ("is_sending", "?"),
         ("sent_s", "f8"),
-        ("heard_s", "f8"),
+        ("received_at", "f8"),
         ("home_channel", "i8"),
         ("session_peer", "i8"),  # Plus 1, while the two are on their session channel.
         ("is_session_sender", "?"),
@@ -116,7 +116,7 @@ PEER: Final = np.dtype(
     [
         ("ready_s", "f8"),
         ("ack_s", "f8"),
-        ("heard_s", "f8"),
+        ("received_at", "f8"),
         ("sent_s", "f8"),
         ("answer_s", "f8"),  # By then an answer to the last attempt has started.
         ("delay_s", "f4"),
@@ -189,12 +189,12 @@ class Tuning(NamedTuple):
     idle_listening_ratio: float = 0.06
     priority_lead: float = 25.0
     """A frame with priority goes before those that have waited less than this."""
-    turn_debt: float = 10.0
+    max_deficit_frames: float = 10.0
     """The sending time that a radio may owe, and still take its turn."""
     max_deferral: float = 70.0
     """How long it keeps listening for the turns that it granted."""
-    priority_debt: float = 10.0
-    """The same as `turn_debt`, for a frame with priority."""
+    max_priority_deficit_frames: float = 10.0
+    """The same as `max_deficit_frames`, for a frame with priority."""
     max_credit: float = 8.0
     """The sending time that it can save up."""
     probe_window: float = 5.0

@@ -11,7 +11,7 @@ from tilemesh.protocol.hardware import TrafficClass
 _REPLY_TIMEOUT_S: Final = 5.0
 _MIN_IDLE_INTERVAL_S: Final = 10.0
 _IDLE_INTERVAL_PER_SCOUT_S: Final = 0.5
-"""Keeps the rate of futile requests at the tablet independent of the swarm's size."""
+"""Keeps the rate of unsuccessful requests at the tablet independent of the swarm's size."""
 _TASK_RESERVE_S: Final = 150.0
 """The flight time that a scout keeps for the operator's requests."""
 _EXPLORER_PERIOD: Final = 5

@@ -107,7 +107,7 @@ class FeedQueue:
         self._bytes_per_m2, self._accrued_at = 0.0, math.inf
         """What a gain may cost by now: the integral of 1 / price while new geometry has waited."""
         self._sent_at = -math.inf
-        self._debt_bytes = -phase * MAX_BATCH_BYTES
+        self._deficit_bytes = -phase * MAX_BATCH_BYTES
         """By how much the last batch of new geometry exceeded its estimate."""
         self._grown_at = self._sighting_at = self._remeasure_at = -math.inf
 
@@ -235,7 +235,7 @@ class FeedQueue:
         batch_bytes = estimate_batch_bytes(batch.views, len(batch.observations))
         if priority == FeedPriority.GEOMETRY:
             excess_bytes = batch_bytes - PACKET_OVERHEAD_BYTES - _VIEW_BYTES * len(batch.views)
-            self._bytes_per_m2, self._debt_bytes = 0.0, max(0, excess_bytes)
+            self._bytes_per_m2, self._deficit_bytes = 0.0, max(0, excess_bytes)
             self._sent_at = now
         else:
             self._ready_at[priority] = now + batch_bytes / bytes_per_s
@@ -305,7 +305,7 @@ class FeedQueue:
             self._accrued_at = changed_at
         self._bytes_per_m2 += 1000 * (now - self._accrued_at) / price
         self._accrued_at = now
-        cost_bytes = PACKET_OVERHEAD_BYTES + _VIEW_BYTES * len(indices) + self._debt_bytes
+        cost_bytes = PACKET_OVERHEAD_BYTES + _VIEW_BYTES * len(indices) + self._deficit_bytes
         is_paid = self._bytes_per_m2 * gains_m2[indices].sum() >= cost_bytes
         is_selected[indices] = is_paid and now - changed_at >= _MIN_DELAY_S
         return is_selected

@@ -142,11 +142,11 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         self._is_sensing = is_sensing
         if now - self._region_s > REGION_LIFETIME_S:
             self._region = None
-        if self.store.has_due_samples(now if is_sensing else math.inf, self._is_urgent):
+        if self.store.has_due_samples(now if is_sensing else math.inf, self._has_priority):
             self.training_s = min(self.training_s, now + _TRAINING_PAUSE_S)
 
     def train_batch(self, now: float) -> None:
-        self.store.train_batch(now if self._is_sensing else math.inf, self._is_urgent)
+        self.store.train_batch(now if self._is_sensing else math.inf, self._has_priority)
         self.training_s = math.inf
         self.schedule_training(now + _TRAINING_PAUSE_S, self._is_sensing)
 
@@ -162,7 +162,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
             if is_permitted or tile in self._geometry.versions:
                 self._start_write(now, tile, WriteClass.REGION, math.inf)
         if self._region:
-            for tile in filter(self._is_urgent, self._list_bulk_tiles()):
+            for tile in filter(self._has_priority, self._list_bulk_tiles()):
                 self._start_write(now, tile, WriteClass.REGION)
         if is_permitted and now >= self._bulk_s and self._bulk_start_s is None:
             self._start_bulk_writes(now)
@@ -188,7 +188,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         """Free the bulk of tiles whose leader has announced a far better texture."""
         for tile, trained in list(self.store.trained_tiles.items()):
             is_covered = trained.coverage < _MIN_KEPT_SHARE * self._get_map_coverage(tile)
-            if is_covered and trained.has_bulk and not (tile in self or self._is_urgent(tile)):
+            if is_covered and trained.has_bulk and not (tile in self or self._has_priority(tile)):
                 self.store.drop_bulk(tile)
 
     def _get_map_coverage(self, tile: int) -> float:
@@ -202,7 +202,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         model = self._context.model.appearance
         return model.create_store(self._step, self._evidence.estimate_surface)
 
-    def _is_urgent(self, tile: int) -> bool:
+    def _has_priority(self, tile: int) -> bool:
         return self._region is not None and self._region.contains_tile(
             self._context.plan.grid, tile
         )
@@ -217,7 +217,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         for tile, trained in self.store.trained_tiles.items():
             if trained.coverage >= _MIN_COVERAGE:
                 is_better = trained.coverage >= _MIN_MAP_SHARE * self._get_map_coverage(tile)
-                if is_better or self._is_urgent(tile):
+                if is_better or self._has_priority(tile):
                     coverages[tile] = trained.coverage
         return sorted(coverages, key=coverages.__getitem__, reverse=True)
 
@@ -247,7 +247,9 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
         if self._evidence.is_unverified:
             return None
         store, replaces = self.store, self._refused_ids.pop(tile, [])
-        is_bulk = self._writes[tile].write_class is WriteClass.APPEARANCE or self._is_urgent(tile)
+        is_bulk = self._writes[tile].write_class is WriteClass.APPEARANCE or self._has_priority(
+            tile
+        )
         model = self._context.model.appearance
         fitted = model.create_delta(
             store.take_features(tile), self._step, base, is_bulk, store.get_picture_cells(tile)

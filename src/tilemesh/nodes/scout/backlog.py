@@ -29,7 +29,7 @@ class Backlog:
         return {delta.submit.tile for delta in deltas if delta.origin.is_backlog} | {
             tile
             for tile, pending in evidence.pending.items()
-            if pending.is_backlog and evidence.is_worth_writing(pending)
+            if pending.is_backlog and evidence.exceeds_flush_threshold(pending)
         }
 
     def count_bytes(self) -> int:
@@ -58,4 +58,6 @@ class Backlog:
         self._returned_s = now
         origins = (delta.origin for delta in self._writer.list_deltas())
         for pending in (*self._evidence.pending.values(), *origins):
-            pending.is_backlog = pending.novelty_m2 > 0 or self._evidence.is_worth_writing(pending)
+            pending.is_backlog = pending.novelty_m2 > 0 or self._evidence.exceeds_flush_threshold(
+                pending
+            )

@@ -113,7 +113,7 @@ class Evidence:
     def count_unsaved_bytes(self) -> int:
         return self.delta_bytes + sum(map(self.get_buffered_bytes, self.pending))
 
-    def is_worth_writing(self, pending: PendingTile) -> bool:
+    def exceeds_flush_threshold(self, pending: PendingTile) -> bool:
         if self._is_blocked(pending):
             return False
         is_novel = pending.novelty_m2 >= pending.min_novelty_m2
@@ -121,7 +121,7 @@ class Evidence:
 
     def has_unwritten_gain(self, pending: PendingTile) -> bool:
         """Return whether `pending` is worth a write now, or will be once it is final."""
-        return self.is_worth_writing(replace(pending, is_final=True))
+        return self.exceeds_flush_threshold(replace(pending, is_final=True))
 
     def add_frame(
         self, now: float, frame: SensorFrame, observer: SampleObserver | None, is_transit: bool

@@ -26,7 +26,7 @@ _REMAINDER_M2: Final = 3.0
 class ComparisonObserver:
     """Learns when the map has all that a scout had seen of a tile at some time."""
 
-    def is_urgent(self, tile: int) -> bool:
+    def has_priority(self, tile: int) -> bool:
         """Return whether even a small remainder of `tile` is to be written now."""
         return False
 
@@ -129,11 +129,11 @@ class GeometryWriter(TileWriter[Delta]):
         if (pending := pending_tiles.get(tile)) is None:
             return False
         if pending.is_backlog:
-            pending.is_backlog = self._evidence.is_worth_writing(pending)
+            pending.is_backlog = self._evidence.exceeds_flush_threshold(pending)
             return pending.is_backlog
-        is_urgent = self.comparisons.is_urgent(tile)
-        if is_urgent and pending.is_contradicted:  # However small, it holds back the sighting.
+        has_priority = self.comparisons.has_priority(tile)
+        if has_priority and pending.is_contradicted:  # However small, it holds back the sighting.
             return True
-        is_due = pending.is_final or pending.replaces or is_urgent
+        is_due = pending.is_final or pending.replaces or has_priority
         remainder_m2 = 0.0 if is_due else min(_REMAINDER_M2, before_m2 / 2)
         return after_m2 >= max(pending.min_novelty_m2, remainder_m2)

@@ -273,7 +273,7 @@ class Scout(MeshNode):
         pending_tiles = {
             tile: pending
             for tile, pending in evidence.pending.items()
-            if tile not in writer and evidence.is_worth_writing(pending)
+            if tile not in writer and evidence.exceeds_flush_threshold(pending)
         }
         batches = [
             schedule.select_batch(now, shard, write_class, candidates)

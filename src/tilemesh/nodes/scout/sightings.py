@@ -151,7 +151,7 @@ class SightingReporter(ComparisonObserver):
         self._tiles, self._compared = {}, {}
         return has_entries
 
-    def is_urgent(self, tile: int) -> bool:
+    def has_priority(self, tile: int) -> bool:
         """Return whether the sighting of `tile` is what the operator waits for."""
         seen = self._tiles.get(tile)
         return bool(seen and (seen.is_marked or (self._is_resurvey and self._is_reported(tile))))
@@ -160,7 +160,7 @@ class SightingReporter(ComparisonObserver):
         """After a refusal, the earlier sighting is dropped: the tile then only looks older."""
         if self._compared.pop(tile, None) and tile in self._tiles:
             self._tiles[tile].reported_blocks = 0
-        is_due = self._check_evidence() and self.is_urgent(tile)
+        is_due = self._check_evidence() and self.has_priority(tile)
         is_due = is_due and _MIN_FRAME_COUNT in self._tiles[tile].frame_counts
         if is_due and not self._has_unsaved_evidence(tile):
             self._compared[tile] = self._tiles[tile].pop_sighting(tile, 0)
@@ -206,14 +206,14 @@ class SightingReporter(ComparisonObserver):
             shard_items[self._context.placement.tile_shards[sighting.tile]].append(sighting)
         self._saved = []
         for tile, seen in list(self._tiles.items()):
-            is_urgent = seen.is_marked or (self.is_urgent(tile) and seen.has_new_blocks(now))
-            is_due = is_urgent or (includes_all and self._is_reported(tile))
+            has_priority = seen.is_marked or (self.has_priority(tile) and seen.has_new_blocks(now))
+            is_due = has_priority or (includes_all and self._is_reported(tile))
             if not (is_due and _MIN_FRAME_COUNT in seen.frame_counts):
                 continue
             shard = self._context.placement.tile_shards[tile]
             if self._is_saved(tile):
                 shard_items[shard].append(seen.pop_sighting(tile, self._writer.versions[tile]))
-            elif is_urgent:
+            elif has_priority:
                 unsaved_tiles[shard].append(tile)
         for shard, tiles in unsaved_tiles.items():
             self._compare_tiles(now, shard, tiles)

@@ -446,6 +446,8 @@ class TileWriter(ABC, Generic[_Delta]):
             None,
         )
         if write is None or write.delta is None:
+            if outcome.status == Status.APPLIED:
+                self._finish_withheld_write(now, outcome)
             return
         self._record_answer(now, source, write)
         shard, epoch = self._get_shard(write.tile), get_epoch(outcome.version)
@@ -462,6 +464,20 @@ class TileWriter(ABC, Generic[_Delta]):
                 self._transmit(now, write, sends_payload=True)
         else:
             self._finish_write(now, write, write.delta, outcome)
+
+    def _finish_withheld_write(self, now: float, outcome: Outcome) -> None:
+        """Take an acknowledgement that the leader has sent unasked."""
+        for shard, withheld in self._withheld.items():
+            for write in withheld.writes:
+                is_match = write.delta and write.delta.submit.delta_id == outcome.delta_id
+                is_void = get_epoch(outcome.version) < write.withdrawal_epoch
+                if write.delta and is_match and not is_void:
+                    withheld.remove_write(now, write)
+                    if not withheld.writes:
+                        del self._withheld[shard]
+                    self._reader.record_version(write.tile, outcome.version)
+                    self._resolve_delta(write.delta, outcome)
+                    return
 
     def _finish_write(
         self, now: float, write: _Write[_Delta], delta: _Delta, outcome: Outcome

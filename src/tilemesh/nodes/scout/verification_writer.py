@@ -196,7 +196,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
             tile
             for tile, entry in self._tiles.items()
             if now >= entry.check_at
-            and (may_write or self._is_urgent(tile))
+            and (may_write or self._has_priority(tile))
             and tile not in self
             and self.count_free_slots(self._get_shard(tile), self._get_write_class(tile))
         ]
@@ -221,13 +221,13 @@ class VerificationWriter(TileWriter[FrozenDelta]):
             self._shift_count = localizer.shift_count
         return is_trusted
 
-    def _is_urgent(self, tile: int) -> bool:
+    def _has_priority(self, tile: int) -> bool:
         entry = self._tiles.get(tile)
         is_contradicted = tile in self._late_radii_m or bool(entry and entry.is_contradicted)
         return is_contradicted or tile in self._requested_tiles
 
     def _get_write_class(self, tile: int) -> WriteClass:
-        return WriteClass.REGION if self._is_urgent(tile) else WriteClass.VERIFICATION
+        return WriteClass.REGION if self._has_priority(tile) else WriteClass.VERIFICATION
 
     def _get_interval_s(self, tile: int) -> float:
         if tile in self._requested_tiles:
@@ -240,7 +240,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
             self.start_read(now, tile, write_class)
         return tile in self
 
-    def _is_worth_writing(self, tile: int, verdicts: Verdicts, held_gains: Bytes) -> bool:
+    def _exceeds_flush_threshold(self, tile: int, verdicts: Verdicts, held_gains: Bytes) -> bool:
         min_gain = _MIN_PERMITTED_GAIN_PIXELS if self._is_air_idle else _MIN_GAIN_PIXELS
         if tile in self._requested_tiles:
             min_gain = _MIN_REQUESTED_GAIN_PIXELS
@@ -251,7 +251,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         entry, verdicts = self._tiles[tile], self.store.get_verdicts(tile)
         held_gains = self._held_gains.get(tile, np.zeros(1, np.uint8))
         if verdicts and (
-            entry.is_contradicted or self._is_worth_writing(tile, verdicts, held_gains)
+            entry.is_contradicted or self._exceeds_flush_threshold(tile, verdicts, held_gains)
         ):
             entry.check_at = now + self._get_interval_s(tile)
             return True
@@ -281,7 +281,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         if entry is None or verdicts is None:
             return None
         is_due = _count_contradictions(verdicts.values, held) > 0
-        if not (is_due or self._is_worth_writing(tile, verdicts, held_gains)):
+        if not (is_due or self._exceeds_flush_threshold(tile, verdicts, held_gains)):
             return None
         verdicts = verdicts._replace(values=verdicts.values * (verdicts.values != held))
         self._ledger.recent_writes.record_write(tile, self._context.observed_s)

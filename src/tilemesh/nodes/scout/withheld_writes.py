@@ -1,7 +1,7 @@
 """One shard's committed deltas whose acknowledgements are withheld, and when to ask about them.
 
 They occupy no tile and no write slot. One query stands for all of them, at a growing interval.
-Once the shard acknowledges any delta, all of them are due.
+Once a query is answered with an acknowledgement, all of them are due.
 """
 
 import math
@@ -35,6 +35,14 @@ class WithheldWrites(Generic[_Write]):
         interval_s = _MIN_QUERY_INTERVAL_S + _QUERY_INTERVAL_FRACTION * (now - self._withheld_at)
         max_interval_s = max(self._closing_s - now, _MIN_QUERY_INTERVAL_S)
         self.query_at = now + min(interval_s, max_interval_s, _MAX_QUERY_INTERVAL_S)
+
+    def remove_write(self, now: float, write: _Write) -> None:
+        """The shard has acknowledged `write` unasked. If it skipped an older one, ask for that."""
+        query_at = now + _MIN_QUERY_INTERVAL_S
+        is_in_order = write is self.writes[0] and not self.is_released
+        self.query_at = query_at if is_in_order else min(self.query_at, query_at)
+        self._withheld_at = now
+        self.writes.remove(write)
 
     def release_writes(self, now: float) -> None:
         self._withheld_at, self.query_at = now, -math.inf

@@ -4,13 +4,14 @@ The tablet asks, so it alone sets the load. It uses spare air time, until a shar
 the limit at which its leader would refuse deltas, or half of the radio time has passed.
 
 A shard whose copies one collapse could destroy acknowledges only what a tablet has archived. It has
-priority, and is the only kind that is archived without a radio time.
+priority, and is the only kind that is archived without a radio time. In a building of one floor,
+all shards are of that kind, so they get a small share while new geometry is waiting.
 """
 
 import logging
 import math
 import sqlite3
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import Final
 
@@ -20,6 +21,7 @@ from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.store import ArchiveStatus
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.versions import remove_epoch
+from tilemesh.replication.admission.spread import needs_tablet_copy
 from tilemesh.replication.archive.deadline import (
     compute_backlog_limit,
     compute_closing_time,
@@ -48,7 +50,7 @@ _TYPICAL_ENTRY_BYTES: Final = 150
 _PRIORITY_BACKLOG_FRACTION: Final = 0.75
 _QUERY_INTERVAL_S: Final = 15.0
 """The feed reveals most new entries sooner."""
-_CLOSED_QUERY_INTERVAL_S: Final = 2.0
+_SHORT_QUERY_INTERVAL_S: Final = 2.0
 _SPREAD_DELAY_S: Final = 5.0
 """Members in flight mostly spread within this time, which costs less than the log's transfer."""
 _VERIFY_INTERVAL_S: Final = 60.0
@@ -64,8 +66,9 @@ class _ShardProgress:
     members: tuple[int, ...] = ()
     request_id: int | None = None
     requested_at: float = -math.inf
+    extended_at: float = -math.inf
     source_id: int | None = None
-    """The replica that has just sent entries. The next request confirms them, and asks for more."""
+    """Set after a reply with entries. The next request confirms them, and asks for more."""
     miss_count: int = 0
     """Requests since the leader's last reply."""
     withheld_at: float = math.inf
@@ -82,6 +85,7 @@ class Archiver:
             shard: _ShardProgress(RetrySchedule(timers))
             for shard in sorted(set(placement.tile_shards))
         }
+        self._led_shards: set[int] = set()
         self._archive: Archive | None = None
         self._failure: str | None = None
         self._budget_bytes, self._polled_at, self._verified_at = 0.0, now, now
@@ -115,9 +119,12 @@ class Archiver:
         progress = self._shards[shard]
         progress.known_index = max(progress.known_index, remove_epoch(index))
 
-    def record_withholding(self, now: float, shards: Collection[int]) -> None:
+    def record_withholding(self, now: float, is_withholding: Mapping[int, bool]) -> None:
+        """`is_withholding` has the shards whose leaders are in contact."""
+        self._led_shards = set(is_withholding)
         for shard, progress in self._shards.items():
-            progress.withheld_at = min(progress.withheld_at, now) if shard in shards else math.inf
+            withheld_at = min(progress.withheld_at, now)
+            progress.withheld_at = withheld_at if is_withholding.get(shard) else math.inf
 
     def list_unarchived_shards(self, shards: Iterable[int]) -> list[int]:
         return [n for n in shards if self._shards[n].known_index > self._shards[n].end.index]
@@ -140,12 +147,12 @@ class Archiver:
         is_awaited = reply.request_id == progress.request_id
         is_next = is_awaited or segment.previous == progress.end
         if is_next and segment.entries and tree.has_position(segment.end):
-            progress.end = segment.end
+            progress.end, progress.extended_at = segment.end, now
         if not is_awaited:
             return
         progress.request_id = None
         progress.retries.record_reply(now)
-        progress.source_id = source if segment.entries else None
+        progress.source_id = self._choose_source(source, reply) if segment.entries else None
         if reply.is_leader or reply.last_index > progress.known_index:
             progress.known_index = reply.last_index
         if reply.is_leader:
@@ -159,7 +166,11 @@ class Archiver:
         plan = self._context.plan
         priority_shards = {shard for shard in self._shards if self._has_priority(now, shard)}
         fraction = _SPARE_RATE_FRACTION if has_spare_air_time else _EARLY_RATE_FRACTION
-        fraction = _PRIORITY_RATE_FRACTION if priority_shards else fraction
+        if priority_shards:
+            fraction = _PRIORITY_RATE_FRACTION
+        if needs_tablet_copy(plan):
+            priority_shards = self._led_shards
+            fraction = _PRIORITY_RATE_FRACTION if is_lightly_loaded else _EARLY_RATE_FRACTION
         bytes_per_s = fraction * plan.radio.bytes_per_s
         self._budget_bytes += bytes_per_s * (now - self._polled_at)
         self._budget_bytes = min(self._budget_bytes, bytes_per_s * _MAX_BURST_S)
@@ -171,6 +182,13 @@ class Archiver:
             if self._budget_bytes <= 0 or self._count_requests(now) >= _MAX_REQUEST_COUNT:
                 break
             self._send_request(now, shard, has_priority=shard in priority_shards)
+
+    def _choose_source(self, source: int, reply: ArchiveReply) -> int:
+        """A follower of a busy shard always has more entries, but its leader must learn of them."""
+        leader_id, context = reply.leader_id, self._context
+        if leader_id is None or leader_id not in context.plan.replica_ids:
+            return source
+        return leader_id if context.mesh.estimate_cost(leader_id) < math.inf else source
 
     def _is_final(self, shard: int) -> bool:
         tree = self._archive.trees[shard] if self._archive else None
@@ -196,8 +214,9 @@ class Archiver:
         if is_behind and (progress.source_id is not None or not progress.miss_count):
             return True
         is_closed = now >= compute_closing_time(plan)
-        is_urgent = is_closed or is_behind or progress.source_id is not None
-        interval_s = _CLOSED_QUERY_INTERVAL_S if is_urgent else _QUERY_INTERVAL_S
+        polls_often = is_closed or is_behind or progress.source_id is not None
+        polls_often |= needs_tablet_copy(plan) and now - progress.extended_at < _QUERY_INTERVAL_S
+        interval_s = _SHORT_QUERY_INTERVAL_S if polls_often else _QUERY_INTERVAL_S
         return now - progress.requested_at >= interval_s
 
     def _count_requests(self, now: float) -> int:

@@ -46,14 +46,19 @@ class ChangeBackup:
             self._pending_counts[tile] += count
 
     def poll(self, uncertainty_codes: bytes) -> None:
-        """Search around one tile, which bounds the time of a call on any grid."""
+        """Search around one tile, which bounds the time of a call on any grid.
+
+        Only areas that reach that tile count. Others may lie at the border of the search, where
+        one face of a slab looks like all of it.
+        """
         for tile, _ in self._pending_counts.most_common(1):
             del self._pending_counts[tile]
             histories = {n: self._histories[n] for n in self._list_nearby_tiles(tile)}
             tile_cells = defaultdict(list)
             for _, cells in find_changes(self._layout, histories, uncertainty_codes):
-                for changed_tile, cell in cells:
-                    tile_cells[changed_tile].append(cell)
+                if any(changed_tile == tile for changed_tile, _ in cells):
+                    for changed_tile, cell in cells:
+                        tile_cells[changed_tile].append(cell)
             self.add_cells(tile_cells)
 
     def read_registers(self, registers: Registers) -> None:

@@ -253,7 +253,7 @@ def _mark_hole_cells(is_freed: _Mask, cells: NDArray[np.uint8]) -> _Mask:
     """Mark the freed cells amid a slab, through which free space connects both of its sides."""
     is_slab = is_freed | (cells == CELL_OCCUPIED)
     is_inner = ndimage.minimum_filter(is_slab, (3, 3, 1), mode="constant")
-    is_open = ndimage.minimum_filter(cells == CELL_FREE, (1, 1, 3), mode="nearest")
+    is_open = ndimage.minimum_filter(cells == CELL_FREE, (1, 1, 3), mode="constant")
     return np.asarray(is_freed & is_inner & is_open)
 
 

@@ -133,6 +133,9 @@ class Tablet(MeshNode):
         for row in rows:  # A checkpoint's views are stored while the node is not running.
             with suppress(MalformedDataError):
                 self._people.add_reports(now, read_findings(row.data).reports, is_in_map=True)
+        self._unmeasured_outage_at = stored_status.unmeasured_outage_at if stored_status else None
+        if self._platform.follows_unmeasured_outage:
+            self._unmeasured_outage_at = now
         has_unused_disk = stored_status is None and self._store.has_votes
         if not (self._platform.is_launch_boot and has_unused_disk):
             self._start_resync(now)
@@ -239,7 +242,7 @@ class Tablet(MeshNode):
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
         self._feed.poll(now, self._reconciler.is_restoring(now), self._contacts.backlog_at)
-        self._archiver.record_withholding(now, self._list_withholding_shards(now))
+        self._archiver.record_withholding(now, self._get_withholding_flags(now))
         self._archiver.poll(now, self._feed.is_lightly_loaded, self._feed.has_spare_air_time)
 
     def get_deadline(self) -> float:
@@ -319,14 +322,13 @@ class Tablet(MeshNode):
         self._stalls.record_index(feed.tiles[0], batch.index)
         self._archiver.record_index(batch.shard, batch.index)
 
-    def _list_withholding_shards(self, now: float) -> list[int]:
+    def _get_withholding_flags(self, now: float) -> dict[int, bool]:
         """The last status of a shard that has fallen silent says nothing of its copies."""
-        return [
-            shard
+        return {
+            shard: feed.status.is_withholding
             for shard, feed in self._feed.feeds.items()
-            if feed.status and feed.status.is_withholding
-            if now - (feed.contact_at or 0) < self._layout.silence_timeout_s
-        ]
+            if feed.status and now - (feed.contact_at or 0) < self._layout.silence_timeout_s
+        }
 
     def _defer_view(self, view: CodedView) -> bool:
         is_deferred = self._reconciler.defer_view(view)
@@ -409,10 +411,11 @@ class Tablet(MeshNode):
                 changed_cells=self._changes.changed_cells,
                 shard_synced_s=[feed.synced_at if feed else None for feed in shards],
                 withheld_shards=self._archiver.list_unarchived_shards(
-                    self._list_withholding_shards(now)
+                    shard for shard, flag in self._get_withholding_flags(now).items() if flag
                 ),
                 tile_times=self._times.encode(),
                 restarted_at=self._restarted_at,
+                unmeasured_outage_at=self._unmeasured_outage_at,
                 sortie_number=self._layout.sortie_number,
                 flight_order=self._mesh.get_shared_value(),
                 people=list(self._people.candidates),

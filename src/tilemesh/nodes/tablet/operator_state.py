@@ -7,6 +7,7 @@ from typing import Any, Final
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.stations import estimate_distance, get_station
+from tilemesh.replication.archive.deadline import compute_closing_time
 from tilemesh.replication.registers.client import RegisterClient
 from tilemesh.replication.registers.membership import Candidate
 from tilemesh.replication.registers.messages import LEASE_S, RegisterRequest
@@ -27,7 +28,7 @@ class OperatorState:
         )
         self.writer = Writer(platform.random)
         self.mission_id, self.boot_id = plan.mission_id, platform.boot_id
-        self.sortie_number = plan.sortie.number
+        self.sortie, self.closing_s = plan.sortie, compute_closing_time(plan)
         self.stored_writes: Mapping[bytes, Write] = {}
         """By id, the writes in the annotations' file."""
         self.stored_read_at = now

@@ -77,10 +77,10 @@ class StallMonitor:
         return ShardStall(shard, since_s, cause="failing_disks") if is_stalled else None
 
     def poll_shard(
-        self, now: float, shard: int, contact_s: float | None, awake_s: float
+        self, now: float, shard: int, contact_s: float | None, leader_due_at: float
     ) -> ShardStall | None:
         """`contact_s` is when the shard last reported that it can commit."""
-        since_s = max(awake_s, contact_s or awake_s)
+        since_s = max(leader_due_at, contact_s or leader_due_at)
         reported_s = self._unproven_s.get(shard, -math.inf)
         is_unproven = reported_s > max(contact_s or -math.inf, now - _REPORT_LIFETIME_S)
         listed_at = self._rounds[shard].listed_at if shard in self._rounds else None

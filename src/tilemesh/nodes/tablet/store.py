@@ -220,6 +220,8 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     people: list[PersonCandidate] = []
     sortie_number: int = 0
     """Of the logs, to whose shards and drones it refers."""
+    unmeasured_outage_at: float | None = None
+    """The end of the last outage that no clock has measured. Earlier times may be too late."""
 
     def enter_sortie(self, layout: MapLayout, shard_count: int) -> "SwarmStatus":
         """Of an earlier sortie's status, keep only what is about the map."""
@@ -234,6 +236,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
             changed_cells=self.changed_cells,
             tile_times=self.tile_times,
             people=self.people,
+            unmeasured_outage_at=self.unmeasured_outage_at,
             sortie_number=layout.sortie_number,
         )
 

@@ -1,7 +1,7 @@
 """Which copies one collapse can destroy together, and so must not be acknowledged.
 
-A collapse is taken to destroy the drones on two adjacent floors, but on at most half of the floors.
-So it takes one floor of two or three, and a building of one floor has no such fault.
+A collapse is taken to destroy the drones on two adjacent floors, or on one floor of up to three.
+Its horizontal extent has no bound, so in a building of one floor only a tablet's archive is safe.
 """
 
 from collections.abc import Collection
@@ -12,10 +12,20 @@ from tilemesh.protocol.mission import MissionPlan
 _COLLAPSE_FLOOR_COUNT: Final = 2
 
 
-def is_spread(plan: MissionPlan, floors: Collection[int]) -> bool:
-    """Return whether copies on `floors` are far enough apart for an acknowledgement.
+def needs_tablet_copy(plan: MissionPlan) -> bool:
+    """Return whether a tablet's archive must be the distant copy of every delta.
 
-    With `placement = "same_floor"`, the plan accepts the loss of all.
+    With `radio_time_s`, acknowledgements wait for the archives in any building.
+    """
+    has_one_floor = len(plan.floor_levels_m) == 1
+    return has_one_floor and plan.placement != "same_floor" and plan.radio_time_s is None
+
+
+def is_spread(plan: MissionPlan, floors: Collection[int]) -> bool:
+    """Return whether copies on `floors` are far enough apart, or could not be further apart.
+
+    The latter holds in a building of one floor; see `needs_tablet_copy`. With
+    `placement = "same_floor"`, the plan accepts the loss of all copies.
     """
     if plan.placement == "same_floor":
         return True

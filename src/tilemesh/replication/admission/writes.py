@@ -7,13 +7,14 @@ That the entry is committed is not enough: its other holders may have lost their
 If those confirmations come from floors that one collapse can destroy, the answer is `WITHHELD`
 until they spread or a tablet has archived the entry. So it is while a lost member's replacement is
 catching up. Readers see the delta meanwhile, and its scout keeps the samples.
+In a building of one floor, that holds for every delta, so the leader acknowledges unasked.
 """
 
 import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Final
+from typing import Final, NamedTuple
 
 from msgspec.structs import replace
 
@@ -30,7 +31,7 @@ from tilemesh.protocol.messages import (
 )
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.replication.admission.grants import Grants
-from tilemesh.replication.admission.spread import is_spread
+from tilemesh.replication.admission.spread import is_spread, needs_tablet_copy
 from tilemesh.replication.archive.server import ArchiveServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import Leader
@@ -53,6 +54,7 @@ _MAX_WRITER_COUNT: Final = 300
 """Waiters and holders per replica, shared equally by the shards that it leads."""
 _LOW_MEMORY_COUNT: Final = 8
 _PENDING_BYTES: Final = 350
+_UNARCHIVED_BYTES: Final = 500
 _QUEUED_BASE_BYTES: Final = 430
 
 
@@ -63,6 +65,12 @@ class _PendingDelta:
     """None for an inherited entry, until its scout asks again."""
     is_inherited: bool
     """The entry is of an earlier term."""
+
+
+class _UnarchivedDelta(NamedTuple):
+    client: int
+    query: OutcomeQuery
+    outcome: OutcomeRecord
 
 
 class WriteServer:
@@ -90,6 +98,8 @@ class WriteServer:
         self.congestion_end_s = -math.inf
         self._has_checked_spread = False
         self._withheld_clients: set[int] = set()
+        self._unarchived: dict[DeltaId, _UnarchivedDelta] = {}
+        """Withheld deltas that lack only a tablet's copy. Scouts ask about those left out."""
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
         )
@@ -102,8 +112,15 @@ class WriteServer:
         return (
             self.grants.nbytes
             + len(self._pending) * _PENDING_BYTES
+            + len(self._unarchived) * _UNARCHIVED_BYTES
             + len(self._queued_bases) * _QUEUED_BASE_BYTES
         )
+
+    @property
+    def is_withholding(self) -> bool:
+        """The wait for a tablet that is archiving does not count, since it is routine."""
+        lacks_tablet = bool(self._unarchived) and not self._archive_server.list_connected_tablets()
+        return lacks_tablet or self.leader.withheld_at < math.inf
 
     @property
     def is_out_of_flash(self) -> bool:
@@ -148,6 +165,20 @@ class WriteServer:
             return set()
         self._withheld_clients = set()
         return clients
+
+    def acknowledge_archived_deltas(self) -> None:
+        """One round of confirmations serves all that a tablet has archived since the last call."""
+        has_entry = self._archive_server.has_entry
+        deltas = [delta for delta in self._unarchived.values() if has_entry(delta.outcome.index)]
+
+        def acknowledge_deltas(now: float) -> None:
+            for delta in deltas:
+                self._acknowledge_delta(now, *delta)
+
+        last_index = max((delta.outcome.index for delta in deltas), default=0)
+        if deltas and self.leader.confirm_index(last_index, acknowledge_deltas):
+            for delta in deltas:
+                del self._unarchived[delta.query.delta_id]
 
     def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
         outcome = self._machine.get_final_outcome(delta)
@@ -378,10 +409,16 @@ class WriteServer:
         """Every in-sync member has confirmed the entry, and reported its floor in that reply."""
         status = Status.WITHHELD
         has_copies = not self.leader.awaits_third_copy and self.check_spread(now)
-        if has_copies or self._archive_server.has_entry(outcome.index):
+        needs_tablet = needs_tablet_copy(self._context.plan)
+        if (has_copies and not needs_tablet) or self._archive_server.has_entry(outcome.index):
             awaits_archive = self._archive_server.awaits_archive(outcome.index)
             status = Status.UNARCHIVED if awaits_archive else Status.APPLIED
-        if status == Status.WITHHELD and len(self._withheld_clients) < _MAX_PENDING_COUNT:
+            self._unarchived.pop(delta.delta_id, None)
+        elif needs_tablet:
+            if len(self._unarchived) < self._limit_count(_MAX_PENDING_COUNT):
+                query = OutcomeQuery(delta.delta_id, delta.tile, delta.base_version)
+                self._unarchived[delta.delta_id] = _UnarchivedDelta(client, query, outcome)
+        elif len(self._withheld_clients) < _MAX_PENDING_COUNT:
             self._withheld_clients.add(client)
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
         version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.

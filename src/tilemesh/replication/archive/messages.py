@@ -59,6 +59,8 @@ class ArchiveReply(Message, frozen=True, tag=181):
     """Of the entries that the sender offers."""
     members: Members
     is_leader: bool
+    leader_id: Unsigned | None = None
+    """The sender's live leader, which acknowledges only what it knows to be archived."""
 
 
 ARCHIVE_MESSAGE_TYPES: Final = (ArchiveRequest, ArchiveReply)

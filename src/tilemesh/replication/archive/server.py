@@ -56,6 +56,11 @@ class ArchiveServer:
         """Return whether a tablet has synced this log up to `index`."""
         return any(index <= end_index for end_index in self._get_archived_indices().values())
 
+    def list_connected_tablets(self) -> list[int]:
+        """Return the tablets that have a route and can write their archives."""
+        tablet_ids = set(self._context.plan.tablet_ids) - self._failing_ids
+        return [n for n in tablet_ids if self._context.mesh.estimate_cost(n) < math.inf]
+
     def awaits_archive(self, index: int) -> bool:
         """Return whether the entry would end with the radios, if the tablets were cut off now."""
         return self._context.plan.radio_time_s is not None and index > self._find_archived_index()
@@ -75,7 +80,10 @@ class ArchiveServer:
             segment = Segment(log.group, previous, entries, log.commit_index)
         leader = group.leader if is_connected else None
         members = log.configuration.members
-        reply = ArchiveReply(request.request_id, segment, last_index, members, leader is not None)
+        leader_id = group.get_live_leader(now) if is_connected else None
+        reply = ArchiveReply(
+            request.request_id, segment, last_index, members, leader is not None, leader_id
+        )
         if leader and self.is_closed(now) and segment.end.index == log.last_index:
             # Any later leader is elected after this confirmation, and thus after the closing time.
             final_reply = replace(reply, segment=replace(segment, is_final=True))
@@ -96,10 +104,8 @@ class ArchiveServer:
 
     def _find_archived_index(self) -> int:
         """Prefer the tablets in contact. If none is, the backlog grows until the writes stop."""
-        indices, get_cost = self._get_archived_indices(), self._context.mesh.estimate_cost
-        tablet_ids = set(self._context.plan.tablet_ids) - self._failing_ids
-        connected = [indices.get(n, 0) for n in tablet_ids if get_cost(n) < math.inf]
-        connected.sort(reverse=True)
+        indices = self._get_archived_indices()
+        connected = sorted((indices.get(n, 0) for n in self.list_connected_tablets()), reverse=True)
         return min(connected[:COPY_COUNT], default=max(indices.values(), default=0))
 
     def _find_common_position(self, request: ArchiveRequest) -> LogPosition | None:

@@ -94,8 +94,8 @@ class CheckpointCopy:
             case ChunkRequest():
                 chunk = self.file.read_chunk(message)
                 self._charge_operations(_READ_OPERATIONS_PER_BYTE * chunk.record_bytes)
-                is_urgent = source in self._plan.replica_ids
-                traffic_class = TrafficClass.CATCH_UP if is_urgent else TrafficClass.BACKLOG
+                has_priority = source in self._plan.replica_ids
+                traffic_class = TrafficClass.CATCH_UP if has_priority else TrafficClass.BACKLOG
                 self._send_message(now, source, chunk, traffic_class)
             case Chunk():
                 self._handle_chunk(now, source, message)

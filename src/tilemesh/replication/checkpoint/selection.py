@@ -2,7 +2,8 @@
 
 What the replicas were not loaded with comes by radio: as restored deltas, whose size grows with
 every sortie, or as states, whose size does not. A shard applies nothing until it has its states,
-so deltas are preferred for as long as they are in time.
+so deltas are preferred for as long as they are in time. If they are not, states are chosen even
+if they are larger: a late state only delays writes, but a late delta is missing from the map.
 """
 
 from collections.abc import Iterable, Sequence
@@ -26,12 +27,11 @@ def select_most_advanced(checkpoints: Iterable[Checkpoint], default: Checkpoint)
 
 def select_checkpoint(plan: MissionPlan, local: Checkpoint, latest: Checkpoint) -> Checkpoint:
     """`local` is that of the tablet at the entrance, and `latest` that of any tablet."""
-    pairs = [(own, other) for own, other in zip(local, latest, strict=True) if own != other]
+    pairs = zip(local, latest, strict=True)
     missing_count = sum(max(0, _count_deltas(other) - _count_deltas(own)) for own, other in pairs)
     open_s = compute_closing_time(plan) - plan.sortie.start_s
     max_bytes = _RESTORE_RATE_FRACTION * plan.radio.bytes_per_s * open_s
-    state_bytes = sum(len(other.snapshot) for _, other in pairs)
-    return latest if _RESTORED_DELTA_BYTES * missing_count > max(max_bytes, state_bytes) else local
+    return latest if _RESTORED_DELTA_BYTES * missing_count > max_bytes else local
 
 
 def _count_deltas(tile: TileCheckpoint) -> int:

@@ -12,8 +12,10 @@ from dataclasses import dataclass
 from enum import IntEnum
 from typing import Final
 
+from tilemesh.network.load import compute_slow_radio_factor
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.requests import MIN_TIMEOUT_S, RequestTimers
+from tilemesh.protocol.mission import RadioSpec
 
 CONTACT_TIMEOUT_S: Final = 8.0
 """The least time for which a replica with signs of life may leave a group's requests unanswered."""
@@ -95,8 +97,9 @@ def _measure_outage(peer: _Peer, now: float, absence_s: float) -> float:
 
 
 class FailureDetector:
-    def __init__(self, mesh: Mesh, timers: RequestTimers) -> None:
+    def __init__(self, mesh: Mesh, timers: RequestTimers, radio: RadioSpec) -> None:
         self._mesh, self._timers = mesh, timers
+        self._slow_radio_factor = compute_slow_radio_factor(radio)
         self._peers: dict[int, _Peer] = defaultdict(_Peer)
         self._landed_peers = _Peer()
         """The outages of all landed neighbours, which contention at this radio causes."""
@@ -191,7 +194,7 @@ class FailureDetector:
                     now, replica, outage_s, _GONE_TIMEOUT_COUNT, delay_factor
                 )
             return Suspicion.GONE if is_gone else Suspicion.DOWN
-        timeout_s = _MISSED_BEACONS_S * delay_factor * peer.is_neighbour
+        timeout_s = _MISSED_BEACONS_S * delay_factor * peer.is_neighbour * self._slow_radio_factor
         timeout_s *= 1 + _CONTENTION_DELAY_FACTOR * self._mesh.get_contention()
         is_missing = absence_s > timeout_s or peer.reported_s > self._mesh.get_last_heard(replica)
         return Suspicion.MISSING if is_missing else Suspicion.NONE
@@ -234,6 +237,7 @@ class FailureDetector:
         peer.alive_s = max(peer.alive_s, alive_s)
 
     def _exceeds_timeout(self, replica: int, duration_s: float, timeout_s: float) -> bool:
+        timeout_s *= self._slow_radio_factor
         if timeout_s < duration_s < timeout_s + _REROUTE_S and self._peers[replica].is_neighbour:
             return self._are_both_landed(replica)
         return duration_s > timeout_s

@@ -202,7 +202,7 @@ class Reconfigurer:
         is_idle_seal = bool(
             leader.committed_sequence and proposal.sealed_end and current.sealed_end
         )
-        is_urgent = (
+        has_priority = (
             is_blocked and not is_idle_seal and (current.in_sync or leader.has_waiting_clients)
         )
         is_due = now - self._changed_s > max(_COALESCING_S, self._commit_delay_s)
@@ -216,9 +216,9 @@ class Reconfigurer:
         if not current.in_sync:
             waited_s = now - self._changed_s
             is_invited = target_ids.issubset(proposal.list_participant_ids())
-            is_urgent = is_urgent and (is_invited or waited_s > _INVITATION_TIMEOUT_S)
+            has_priority = has_priority and (is_invited or waited_s > _INVITATION_TIMEOUT_S)
             is_due &= bool(proposal.in_sync) or waited_s > _EMPTY_DELAY_S
-        if (is_urgent and proposal.in_sync) or is_complete or is_due:
+        if (has_priority and proposal.in_sync) or is_complete or is_due:
             self._propose_configuration(now, proposal)
 
     def _moves_only_live_witnesses(self, proposal: Configuration) -> bool:

@@ -1,7 +1,8 @@
 """A replica's copy of the registers. It is read from flash, and takes no memory."""
 
 import sqlite3
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from enum import IntEnum
 from typing import Any, Final
@@ -23,7 +24,7 @@ from tilemesh.replication.registers.messages import (
     RegisterRequest,
     take_page,
 )
-from tilemesh.replication.registers.writes import Write
+from tilemesh.replication.registers.writes import Registers, Write
 from tilemesh.replication.storage.records import CorruptRecordError, Item
 from tilemesh.replication.storage.store import REGISTERS
 
@@ -177,9 +178,24 @@ class Holder:
         return None if data is None else msgspec.msgpack.decode(data, type=schema)
 
     def _write_record(self, slot: _Slot, item: Item, value: object) -> None:
-        data = msgspec.msgpack.encode(value)
+        data = _encode_record(value)
         self._context.charge_operations(_OPERATIONS_PER_RECORD + _OPERATIONS_PER_BYTE * len(data))
-        REGISTERS.write(self._context.database, slot.value, item, msgspec.Raw(data))
+        REGISTERS.write(self._context.database, slot.value, item, data)
+
+
+def load_writes(database: sqlite3.Connection, writes: Iterable[Write]) -> None:
+    """Put `writes` on the disk of a replica that has not launched yet."""
+    REGISTERS.create(database)
+    key_sequences = defaultdict[bytes, list[int]](list)
+    for sequence, write in enumerate(Registers(writes).writes.values(), 1):
+        REGISTERS.write(database, _Slot.WRITES.value, sequence, _encode_record(write))
+        key_sequences[write.key].append(sequence)
+    for key, sequences in key_sequences.items():
+        REGISTERS.write(database, _Slot.SEQUENCES.value, key, _encode_record(sequences))
+
+
+def _encode_record(value: object) -> msgspec.Raw:
+    return msgspec.Raw(msgspec.msgpack.encode(value))
 
 
 def read_stored_writes(database: sqlite3.Connection) -> Iterator[Write]:

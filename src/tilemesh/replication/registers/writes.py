@@ -29,6 +29,7 @@ class Namespace(IntEnum):
     MARKER = 3
     MARKER_NUMBER = 4
     SITE = 5
+    SORTIE_CERTIFICATE = 6
     FINDING_STATE = 8
     CHANGED_CELLS = 129
     PERSON_NUMBER = 130

@@ -22,7 +22,7 @@ _EARLY_VOTE_DELAY_S: Final = 5.0
 """After the take-off. The first replicas have heard each other's beacons by then."""
 
 
-class Dormancy:
+class ElectionDelay:
     def __init__(
         self, context: ReplicaContext, shard: int, configuration: Configuration, now: float
     ) -> None:

@@ -82,8 +82,8 @@ class Placer:
         self._started_s = min(self._started_s, now)
         members, witnesses = self._reconfigurer.target
         has_loss = any(self._is_unusable(now, replica) for replica in members[1:] + witnesses)
-        is_urgent = has_loss or self.leader.withheld_at <= now or self._unrepaired_target
-        if now - self._planned_s >= (_REPAIR_INTERVAL_S if is_urgent else _PLAN_INTERVAL_S):
+        has_priority = has_loss or self.leader.withheld_at <= now or self._unrepaired_target
+        if now - self._planned_s >= (_REPAIR_INTERVAL_S if has_priority else _PLAN_INTERVAL_S):
             self._planned_s = now
             self._plan_target(now)
         if self._check_steady(now) and now - self._transferred_s >= self._transfer_interval_s:

@@ -28,7 +28,7 @@ from tilemesh.replication.restore.pending import PendingRestorations
 from tilemesh.replication.restore.restorer import Restorer
 from tilemesh.replication.sharding.diagnosis import lacks_second_host
 from tilemesh.replication.sharding.gap_repair import GapRepair
-from tilemesh.replication.sharding.launch import Dormancy
+from tilemesh.replication.sharding.launch import ElectionDelay
 from tilemesh.replication.sharding.placer import Placer
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
@@ -72,8 +72,10 @@ class Shard:
         self.log = ShardLog(context, shard)
         self._machine = StateMachine(context, self.log, tiles, model)
         self.group = Group(context, self.log, now)
-        self._dormancy = (
-            Dormancy(context, shard, self.log.configuration, now) if self.group.is_dormant else None
+        self._election_delay = (
+            ElectionDelay(context, shard, self.log.configuration, now)
+            if self.group.is_dormant
+            else None
         )
         self._reads = ReadServer(context, self.log, tiles)
         self.archive_server = ArchiveServer(context, self.log, self.group)
@@ -109,7 +111,8 @@ class Shard:
 
     @property
     def is_withholding(self) -> bool:
-        return self.group.leader is not None and self.group.leader.withheld_at < math.inf
+        writes = self._get_current_write_server()
+        return writes is not None and writes.is_withholding
 
     @property
     def is_restoring(self) -> bool:
@@ -128,8 +131,8 @@ class Shard:
         return sum(count for second, count in self._applied_counts if second > now - _RATE_WINDOW_S)
 
     def create_redirect(self, now: float) -> Redirect:
-        if self._dormancy and self.group.is_dormant:
-            first = self._dormancy.list_candidates(now)[0]
+        if self._election_delay and self.group.is_dormant:
+            first = self._election_delay.list_candidates(now)[0]
             leader = None if first == self._context.node_id else first
             return Redirect(self.log.group, leader, self.log.configuration.members)
         self.group.record_waiting_client(now)
@@ -158,8 +161,8 @@ class Shard:
             self.group.record_client_epoch(now, request.epoch)
         elif not isinstance(request, Release):
             self.group.record_client_epoch(now, get_epoch(request.base_version))
-        if self._dormancy and client not in self._context.plan.tablet_ids:
-            self._dormancy.record_client(now)
+        if self._election_delay and client not in self._context.plan.tablet_ids:
+            self._election_delay.record_client(now)
             self.run_timers(now)
         writes = self._get_write_server()
         if isinstance(request, Release):
@@ -217,14 +220,14 @@ class Shard:
     def run_timers(self, now: float) -> None:
         group = self.group
         self._gap_repair.send_query(now)
-        if self._dormancy and group.is_dormant:
-            if not self._dormancy.is_over(now):
-                if now >= self._dormancy.early_vote_s:
+        if self._election_delay and group.is_dormant:
+            if not self._election_delay.is_over(now):
+                if now >= self._election_delay.early_vote_s:
                     group.collect_early_votes(now)
                 return
-            rank = self._dormancy.list_candidates(now).index(self._context.node_id)
+            rank = self._election_delay.list_candidates(now).index(self._context.node_id)
             group.start_launch(now, rank)
-        self._dormancy = None
+        self._election_delay = None
         group.run_timers(now)
         if placer := self._get_placer():
             placer.poll(now)
@@ -240,6 +243,7 @@ class Shard:
         if writes := self._get_current_write_server():
             writes.poll_spread(now)
             self._announce_leadership(writes.pop_released_clients(now))
+            writes.acknowledge_archived_deltas()
             writes.hand_over_if_flash_is_low(now)
             self._context.counters["expired_grants"] += writes.grants.expire_writers(now)
 

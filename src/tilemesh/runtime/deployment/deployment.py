@@ -1,7 +1,7 @@
 """One mission across several hosts: planning it, and running one host's share.
 
-Hosts share nothing but the air. Each one derives the mission time from its own wall
-clock and draws the faults from the seed, so any of them can start or restart at any time.
+Hosts share nothing but the air. Each one keeps the mission time (see `shared_clock`) and draws the
+faults from the seed, so any of them can start or restart at any time.
 """
 
 import secrets
@@ -18,6 +18,7 @@ from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
+from tilemesh.runtime.deployment.host_time import read_host_time
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.node_config import NodeConfig, list_addresses, load_config
 from tilemesh.runtime.deployment.shared_air import bind_listener
@@ -104,6 +105,8 @@ def write_configs(directory: RunDirectory, plan: MissionPlan, config: NodeConfig
 def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     """As `load_config`, for the planned launch: refuse one that has ended."""
     config, directory = load_config(path)
+    if (host_s := read_host_time(directory, config.speed)) is not None:
+        config = msgspec.structs.replace(config, start_unix_s=time.time() - host_s / config.speed)
     scenario = directory.read_scenario()
     end_s = scenario.duration_s + scenario.drain_s
     if (late_s := time.time() - config.start_unix_s - end_s / config.speed) > 0:
@@ -150,11 +153,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
     addresses = list_addresses(config)
     raise_open_file_limit()
-    is_unused = not number and all(  # A replacement has no nodes/.
-        directory.get_node_directory(name).exists()
-        and not directory.get_telemetry_path(name).exists()
-        for name in plan.list_names(config.node_ids)
-    )
+    uses_system_clock = read_host_time(directory, config.speed) is None
     claim_node_files(directory, plan, config.node_ids)
     # Binding comes first: it fails if these nodes are already running.
     sockets = {
@@ -171,7 +170,9 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         lock_node_files(directory, plan, config.node_ids),
         closing(AddressBook(addresses[:lowest_id])) as lower_addresses,
     ):
-        peers = Peers(config.start_unix_s, listener, lower_addresses, leader_loads, is_unused)
+        peers = Peers(
+            config.start_unix_s, listener, lower_addresses, leader_loads, uses_system_clock
+        )
         name = f"{path.stem}-sortie-{number}" if number else path.stem
         return run_nodes(mission, sockets, peers, directory.path / "results" / f"{name}.json")
 

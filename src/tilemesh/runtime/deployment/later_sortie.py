@@ -7,7 +7,6 @@ simulated nodes, adopts it from there. They all are stopped meanwhile.
 import math
 import shutil
 import sqlite3
-import time
 from collections.abc import Iterator, Sequence
 from contextlib import closing, contextmanager
 from dataclasses import dataclass
@@ -22,10 +21,12 @@ from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.replication.archive.deadline import compute_closing_time
 from tilemesh.runtime.deployment.deployment import compute_flight_checksum, write_configs
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
+from tilemesh.runtime.deployment.host_time import read_host_time, write_host_time
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.node_config import NodeConfig, load_config
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.json_files import write_json
+from tilemesh.runtime.launch.clock import read_uptime
 from tilemesh.runtime.launch.files import LaunchFiles, LaunchRecord
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_files import lock_node_files
@@ -55,13 +56,15 @@ class PreparedSortie:
 class SiteDirectory:
     """The planned directory of a tablet or of a host."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, off_s: float | None = None) -> None:
+        """`off_s` is the time since its tablet stopped, if the computer has restarted since."""
         self._config, self.directory = load_config(path / "configs" / "tablet.json")
         self.plan = plan = self.directory.read_current_plan()
         self.sortie_count = len(self.directory.read_plan().list_sorties())
         self._tablet_files = {n: LaunchFiles(self.directory, plan, n) for n in plan.tablet_ids}
         self._tablet_files = {n: files for n, files in self._tablet_files.items() if files.record}
         """Of the tablets that have run from here."""
+        self._off_s, self._created_uptime_s = off_s, read_uptime()
 
     @property
     def _is_simulated(self) -> bool:
@@ -74,9 +77,24 @@ class SiteDirectory:
                 f"no tablet has run from {self.directory.path}; pass the directory of one that "
                 "has the map"
             )
+        records = [files.record for files in self._tablet_files.values() if files.record]
+        recorded_s = max(record.mission_s for record in records)
         if self._is_simulated:
-            return (time.time() - self._config.start_unix_s) * self._config.speed
-        return max(files.estimate_time() for files in self._tablet_files.values())
+            speed = self._config.speed
+            measured_s = read_host_time(self.directory, speed)
+        else:
+            ages_s = [(record.mission_s, record.measure_age()) for record in records]
+            times_s = (mission_s + age_s for mission_s, age_s in ages_s if age_s is not None)
+            speed, measured_s = 1.0, max(times_s, default=None)
+        if measured_s is not None:
+            return max(measured_s, recorded_s)
+        if self._off_s is None:
+            raise ScenarioError(
+                f"this computer has restarted since the tablet of {self.directory.path} stopped at "
+                f"mission time {recorded_s:.0f} s, and its system clock may be wrong. State with "
+                "--off-for how many seconds ago that was"
+            )
+        return recorded_s + speed * (self._off_s + read_uptime() - self._created_uptime_s)
 
     def extend_scenario(self, section: SortieSection, start_in_s: float) -> Scenario:
         """Return the scenario with a sortie like `section` that launches in `start_in_s`."""
@@ -158,10 +176,11 @@ class SiteDirectory:
         if len(plans) <= len(own_plans):
             raise ScenarioError(f"{self.directory.path} has every sortie of {source.path}")
         plan, earlier = source.read_current_plan(), self.plan
+        now = self.read_time() if self._tablet_files else math.inf
         with self._lock_tablets():
             is_new = plan.sortie.number > earlier.sortie.number
             # Once its shards have voted, a tablet must not look like one that never has.
-            if is_new and self._tablet_files and self.read_time() < plan.sortie.start_s:
+            if is_new and now < plan.sortie.start_s:
                 for node_id in self._tablet_files:
                     self._prepare_tablet(plan, plan.tablet_ids[earlier.tablet_ids.index(node_id)])
             for name in plan.list_names(plan.drone_ids) if self._is_simulated else ():
@@ -175,10 +194,17 @@ class SiteDirectory:
         try:
             with lock_node_files(self.directory, self.plan, self._tablet_files):
                 yield
-                for files in () if self._is_simulated else self._tablet_files.values():
-                    files.advance_time()
+                if self._tablet_files:
+                    self._store_time(self.read_time())
         except (OSError, sqlite3.Error) as error:
             raise ScenarioError(f"cannot prepare {self.directory.path}: {error}") from error
+
+    def _store_time(self, mission_s: float) -> None:
+        if self._is_simulated:
+            write_host_time(self.directory, mission_s)
+        else:
+            for files in self._tablet_files.values():
+                files.advance_time(mission_s)
 
     def _assign_hosts(
         self, world: World, plan: MissionPlan, hosts: Sequence[Host] | None

@@ -115,10 +115,12 @@ class SharedAir:
             if stream is not None:
                 stream.close()
 
-    def synchronize_clock(self, has_other_hosts: bool = True, is_unused: bool = False) -> None:
+    def synchronize_clock(
+        self, has_other_hosts: bool = True, launch_s: float | None = None
+    ) -> None:
         """Call this before any node starts, while the mission time may still decrease.
 
-        `is_unused` says that this host's nodes have not run, here or on a host that it replaces.
+        `launch_s` is the sortie's, if only the system clock vouches for a later time.
         """
         deadline_s = time.monotonic() + _CLOCK_TIMEOUT_S * has_other_hosts
         while not self._shared_clock.is_synchronized and time.monotonic() < deadline_s:
@@ -126,8 +128,8 @@ class SharedAir:
                 break
             self.advance(0.0)
             wait_for_input(())
-        if has_other_hosts and is_unused:
-            self._shared_clock.restart_at_launch()
+        if has_other_hosts and launch_s is not None:
+            self._shared_clock.limit_time(launch_s)
         self._now = max(0.0, self._clock.get_time())
 
     def power_on(self, node_id: int, seed: str) -> None:

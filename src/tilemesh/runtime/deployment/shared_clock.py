@@ -5,7 +5,8 @@ A host has *started* once its nodes have run past second 0. No node's time ever 
 
 - Every host skips forward to the time of one that has started.
 - A host that has not started also goes back to any other's time, but not below `min_time_s`.
-- A host that has never run, and hears no other, starts at 0 however late its clock says that it is.
+- A host that knows the time only from its system clock, and hears no other, starts no later than
+  its records or its sortie's launch. See `host_time` for the others.
 """
 
 import logging
@@ -50,7 +51,7 @@ def read_min_time(directory: RunDirectory, names: Sequence[str]) -> float:
 class SharedClock:
     def __init__(self, clock: WallClock, min_time_s: float) -> None:
         self.has_started = False
-        self.is_synchronized = False
+        self.is_synchronized = self._has_running_peer = False
         self._clock, self._min_time_s = clock, min_time_s
         if min_time_s > max(0.0, clock.get_time()):
             self._set_time(min_time_s)
@@ -62,19 +63,23 @@ class SharedClock:
         if reading is None:
             return
         self.is_synchronized = True
+        self._has_running_peer |= reading.has_started
         mission_s = max(reading.mission_s, self._min_time_s)
         lead_s = self._clock.get_lag(mission_s)
         is_behind, is_ahead = lead_s < 0, lead_s > _MAX_READING_AGE_S
         if (is_behind and reading.has_started) or (is_ahead and not self.has_started):
             self._set_time(mission_s)
 
-    def restart_at_launch(self) -> None:
-        """Call this on a host that has never run, if no other host has answered.
+    def limit_time(self, launch_s: float) -> None:
+        """Call this on a host whose time is its system clock's, after it has asked the others.
 
-        Its clock may be fast. The others would then skip time that has not passed.
+        That clock may be fast. The others would then skip time that has not passed.
         """
-        if not self.is_synchronized and self._clock.get_lag(0.0) > MAX_LAG_S:
-            self._set_time(0.0)
+        limit_s = max(launch_s, self._min_time_s)
+        # Hosts that are late for the launch together keep the earliest of their clocks.
+        is_confirmed = self._has_running_peer if self._min_time_s else self.is_synchronized
+        if not is_confirmed and self._clock.get_lag(limit_s) > MAX_LAG_S:
+            self._set_time(limit_s)
 
     def _set_time(self, mission_s: float) -> None:
         lead_s = self._clock.get_lag(mission_s)

@@ -26,7 +26,7 @@ class Stream(Generic[Content]):
         self.socket = connection
         self.is_closed = False
         self.received_count = 0
-        self._heard_s = time.monotonic()
+        self._received_at = time.monotonic()
         self._key, self._content_type = key, content_type
         self._nonce = secrets.token_bytes(_NONCE_BYTES)
         self._codecs: list[MessageCodec[Content]] = []
@@ -40,7 +40,7 @@ class Stream(Generic[Content]):
 
     def get_silence_s(self) -> float:
         """Return the wall seconds since the last authentic message, or since the start."""
-        return time.monotonic() - self._heard_s
+        return time.monotonic() - self._received_at
 
     def close(self) -> None:
         self.is_closed = True
@@ -82,7 +82,7 @@ class Stream(Generic[Content]):
                 self.close()
             else:
                 messages.append(message)
-                self.received_count, self._heard_s = self.received_count + 1, time.monotonic()
+                self.received_count, self._received_at = self.received_count + 1, time.monotonic()
         return messages
 
     def _flush(self) -> None:

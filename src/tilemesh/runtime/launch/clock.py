@@ -23,6 +23,12 @@ def read_system_boot_id() -> str | None:
     return None
 
 
+def measure_age(system_boot_id: str | None, uptime_s: float) -> float | None:
+    """Return the seconds since that uptime; None on another computer, and after a reboot."""
+    is_comparable = system_boot_id and system_boot_id == read_system_boot_id()
+    return max(0.0, read_uptime() - uptime_s) if is_comparable else None
+
+
 class MonotonicClock:
     def __init__(self, get_driver_time: Callable[[], float]) -> None:
         self._get_driver_time = get_driver_time

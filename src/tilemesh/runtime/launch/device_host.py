@@ -105,7 +105,7 @@ class DeviceHost:
             self._devices,
             self._readings,
             self._read_time(),
-            membership.has_launched,
+            membership,
             self._clock.elapsed_s,
         )
         if self._tablet_hook:

@@ -7,7 +7,6 @@ to `launches/ID/`, which is a run directory. Nothing is deleted.
 import itertools
 import logging
 import sqlite3
-import time
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -20,7 +19,7 @@ from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.disk import SqliteDisk, sync_path
 from tilemesh.runtime.json_files import read_json, write_json
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, Launch
-from tilemesh.runtime.launch.clock import read_system_boot_id, read_uptime
+from tilemesh.runtime.launch.clock import measure_age, read_system_boot_id, read_uptime
 from tilemesh.runtime.line_files import get_quarantine_path
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -46,8 +45,7 @@ class LaunchRecord(msgspec.Struct, frozen=True):
 
     def measure_age(self) -> float | None:
         """Return None on another computer, and after a restart of this one."""
-        is_comparable = self.system_boot_id and self.system_boot_id == read_system_boot_id()
-        return max(0.0, read_uptime() - self.uptime_s) if is_comparable else None
+        return measure_age(self.system_boot_id, self.uptime_s)
 
     def get_launch_id(self) -> int:
         return self.launch.launch_id if self.launch else PLANNED_LAUNCH_ID
@@ -108,17 +106,10 @@ class LaunchFiles:
         with suppress(OSError):
             self.write_record(record)
 
-    def estimate_time(self) -> float:
-        """Return a stopped node's mission time, by the system clock only after a reboot."""
+    def advance_time(self, mission_s: float) -> None:
+        """Let the next boot continue from `mission_s`, even if its driver's clock is reset."""
         assert self.record is not None
-        if (age_s := self.record.measure_age()) is None:
-            age_s = max(0.0, time.time() - self._path.stat().st_mtime)
-        return self.record.mission_s + age_s
-
-    def advance_time(self) -> None:
-        """Let the next boot continue from `estimate_time`, even if its driver's clock is reset."""
-        assert self.record is not None
-        self.write_record(replace(self.record, mission_s=self.estimate_time()))
+        self.write_record(replace(self.record, mission_s=max(mission_s, self.record.mission_s)))
 
     def write_record(self, record: LaunchRecord) -> None:
         if not self._path.parent.exists():

@@ -61,6 +61,8 @@ class Membership:
         """Another node is known to have joined `launch`."""
         self.has_launched = False
         """This boot drew `launch`, so no earlier boot has taken part in it."""
+        self.has_unmeasured_outage = False
+        """This tablet resumed `launch` by its records, after a restart of its computer."""
         self.boot_count = 0
         """Increases whenever the node must start again, in another launch or at an earlier time."""
         self._record = record if record and record.launch else LaunchRecord(None)
@@ -187,6 +189,7 @@ class Membership:
             )
         elif launch:
             self._join_launch(launch, mission_s)
+            self.has_unmeasured_outage = self._record.measure_age() is None
 
     def _start_launch(self, number: int, mission_s: float) -> None:
         self._join_launch(Launch(1 + secrets.randbelow(2**63 - 1), number), mission_s)

@@ -13,6 +13,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import QUEUE_FRAMES, RadioCommand
 from tilemesh.runtime.driver_readings import ReadingFilter
 from tilemesh.runtime.launch.checked_devices import CheckedFlight, CheckedSensor
+from tilemesh.runtime.launch.membership import Membership
 from tilemesh.runtime.node_files import claim_node_files, open_node_disk
 from tilemesh.runtime.node_loop import NodeLoop
 from tilemesh.runtime.node_platform import NodePlatform
@@ -32,7 +33,7 @@ class NodeBoot(NodeLoop):
         devices: Devices,
         readings: ReadingFilter,
         now: float,
-        is_launch_boot: bool,
+        membership: Membership,
         waited_s: float,
     ) -> None:
         claim_node_files(directory, plan, (node_id,))
@@ -41,7 +42,8 @@ class NodeBoot(NodeLoop):
         position, self._readings = plan.get_start_position(node_id), readings
         platform = NodePlatform(name, seed, disk, position, 0.0, plan.mission_id)
         platform.now, platform.waited_s = max(0.0, now), waited_s
-        platform.is_launch_boot = is_launch_boot
+        platform.is_launch_boot = membership.has_launched
+        platform.follows_unmeasured_outage = membership.has_unmeasured_outage
         self._poses = None if node_id in plan.tablet_ids else PoseLog(directory, name)
         self._devices: list[CheckedSensor | CheckedFlight] = []
         if devices.flight:

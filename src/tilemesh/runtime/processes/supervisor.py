@@ -22,6 +22,7 @@ from typing import Final, NamedTuple
 import msgspec
 
 from tilemesh.runtime.deployment.address_book import AddressBook
+from tilemesh.runtime.deployment.host_time import write_host_time
 from tilemesh.runtime.deployment.shared_air import SharedAir
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.faults.targets import LeaderLoads
@@ -62,8 +63,8 @@ class Peers(NamedTuple):
     listener: socket.socket
     lower_addresses: AddressBook
     planned_leader_loads: LeaderLoads
-    is_unused: bool = False
-    """This host has the planned disks, and no record of its nodes."""
+    uses_system_clock: bool = False
+    """`start_unix_s` is the planned one, which this host's clock may not agree with."""
 
 
 class _Child(NamedTuple):
@@ -100,7 +101,7 @@ class Supervisor:
             lambda t: {n: mission.positions.get_position(n, t) for n in self._children},
             min_time_s=read_min_time(mission.directory, names),
         )
-        self._is_unused = bool(peers and peers.is_unused)
+        self._uses_system_clock = bool(peers and peers.uses_system_clock)
         self._exchange = Exchange(self._shared_air or mission.air, mission.plan.key, sockets)
         leader_loads = peers.planned_leader_loads if peers else None
         self._control = MissionControl(mission, self, self._local_ids, leader_loads)
@@ -197,7 +198,8 @@ class Supervisor:
         injector = self._control.injector
         if self._shared_air is not None:
             has_other_hosts = len(self._local_ids) < len(self._mission.node_ids)
-            self._shared_air.synchronize_clock(has_other_hosts, self._is_unused)
+            launch_s = self._mission.start_s if self._uses_system_clock else None
+            self._shared_air.synchronize_clock(has_other_hosts, launch_s)
             self._skip_to_clock()
             injector.skip_until(self._clock.get_time())
         for node_id in self._local_ids:
@@ -212,6 +214,7 @@ class Supervisor:
             time.sleep(min(-lag_s, self._mission.host_interval_s))
         if self._shared_air is not None:
             self._skip_to_clock()
+            write_host_time(self._mission.directory, self._clock.get_time())
 
     def _skip_to_clock(self) -> None:
         interval_s = self._mission.host_interval_s

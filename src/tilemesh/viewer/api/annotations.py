@@ -24,6 +24,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
+from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index, list_region_tiles
 from tilemesh.viewer.markers import Marker, MarkerKind
 from tilemesh.viewer.tablet_map import TabletMap
@@ -124,12 +125,15 @@ class _Confirmation:
             await asyncio.sleep(_POLL_INTERVAL_S)
 
 
+def may_lack_markers(tablet_map: TabletMap, snapshot: Snapshot) -> bool:
+    return snapshot.may_lack_markers or tablet_map.annotations.read_marker_list().may_be_partial
+
+
 def _check_completeness(
     tablet_map: MapDependency, snapshot: UnverifiedSnapshotDependency, response: Response
 ) -> None:
     """Runs before the read, since markers that arrive between the two make it only pessimistic."""
-    is_partial = snapshot.may_lack_markers or tablet_map.annotations.read_marker_list().is_damaged
-    response.headers[PARTIAL_HEADER] = str(is_partial).lower()
+    response.headers[PARTIAL_HEADER] = str(may_lack_markers(tablet_map, snapshot)).lower()
 
 
 def _check_marker_id(
@@ -138,7 +142,9 @@ def _check_marker_id(
     clock: ClockDependency,
     marker_id: MarkerId,
 ) -> int:
-    if clock and snapshot.may_lack_markers and not tablet_map.annotations.read_entry(marker_id):
+    annotations = tablet_map.annotations
+    is_expected = snapshot.may_lack_markers or annotations.read_marker_list().missing_sorties
+    if clock and is_expected and not annotations.read_entry(marker_id):
         detail = f"the tablet may lack markers, and no drone has returned marker {marker_id} yet"
         raise HTTPException(503, detail, {"Retry-After": "1"})
     return marker_id

@@ -3,16 +3,15 @@
 import dataclasses
 import math
 from collections.abc import Iterable
-from typing import Annotated, Final, NoReturn
+from typing import Annotated, NoReturn
 
 from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
 
-from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.archive import MAX_MARKERS_AGE_S, Snapshot
 from tilemesh.viewer.clock import LiveClock
+from tilemesh.viewer.routing import BodySize
 from tilemesh.viewer.tablet_map import TabletMap
-
-_MAX_MARKERS_AGE_S: Final = 20.0
 
 Coordinate = Annotated[float, Field(ge=-1e9, le=1e9)]
 
@@ -21,12 +20,13 @@ class ApiModel(BaseModel):
     model_config = ConfigDict(use_attribute_docstrings=True, extra="forbid", allow_inf_nan=False)
 
 
-def _get_map(request: Request) -> TabletMap:
+# FastAPI calls a function that is not `async` in another thread, which takes longer than these.
+async def _get_map(request: Request) -> TabletMap:
     tablet_map: TabletMap = request.app.state.tablet_map
     return tablet_map
 
 
-def _get_clock(request: Request) -> LiveClock | None:
+async def _get_clock(request: Request) -> LiveClock | None:
     clock: LiveClock | None = request.app.state.clock
     return clock
 
@@ -60,7 +60,7 @@ def _read_snapshot(
         t=t,
         storage_failure=failure,
         is_fetching_markers=is_fetching_markers or has_unverified_disk,
-        has_stale_markers=markers_age_s > _MAX_MARKERS_AGE_S,
+        has_stale_markers=markers_age_s > MAX_MARKERS_AGE_S,
         has_unverified_disk=has_unverified_disk and at_s is None,
     )
 
@@ -85,7 +85,7 @@ class _RollbackGuard:
             ),
         ] = False,
     ) -> None:
-        is_live = clock is not None and not clock.has_ended
+        is_live = clock is not None
         self._is_active = is_live and not accepts_rollback and "at_s" not in request.query_params
         self._snapshot, self._clock = snapshot, clock
 
@@ -119,7 +119,7 @@ GuardDependency = Annotated[_RollbackGuard, Depends()]
 """For answers that hold only some tiles."""
 
 
-def _verify_map(tablet_map: MapDependency, guard: GuardDependency) -> Snapshot:
+async def _verify_map(tablet_map: MapDependency, guard: GuardDependency) -> Snapshot:
     return guard.verify_tiles(range(tablet_map.grid.tile_count))
 
 
@@ -127,9 +127,18 @@ TileSnapshotDependency = Annotated[Snapshot, Depends(_verify_map)]
 """For answers that depend on no marker, or that say when markers may be missing."""
 
 
-def _verify_snapshot(snapshot: TileSnapshotDependency, guard: GuardDependency) -> Snapshot:
+async def _verify_snapshot(snapshot: TileSnapshotDependency, guard: GuardDependency) -> Snapshot:
     guard.verify_markers()
     return snapshot
 
 
 SnapshotDependency = Annotated[Snapshot, Depends(_verify_snapshot)]
+
+
+def select_route_snapshot(
+    request: Request, tablet_map: TabletMap, snapshot: Snapshot, body: BodySize
+) -> Snapshot:
+    """Return the verified `snapshot`, with newer tiles if it shares their route graph thereby."""
+    if "at_s" in request.query_params or snapshot.is_fetching_tiles:
+        return snapshot
+    return tablet_map.planners.share_snapshot(snapshot, body)

@@ -12,6 +12,7 @@ from tilemesh.viewer.api.annotations import (
     Author,
     ConfirmationDependency,
     get_author,
+    may_lack_markers,
 )
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
@@ -48,7 +49,7 @@ def list_findings(
     state: FindingState | None = None,
 ) -> list[Finding]:
     """The findings by rank. See the header `Tilemesh-May-Be-Partial`."""
-    is_partial = snapshot.may_lack_markers or snapshot.is_fetching_tiles
+    is_partial = may_lack_markers(tablet_map, snapshot) or snapshot.is_fetching_tiles
     response.headers[PARTIAL_HEADER] = str(is_partial).lower()
     return tablet_map.list_findings(snapshot, kind, state)
 

@@ -2,10 +2,10 @@
 
 import base64
 from dataclasses import replace
-from typing import Annotated, Any
+from typing import Annotated, Any, Final
 
 import numpy as np
-from fastapi import APIRouter, Depends, Query
+from fastapi import APIRouter, Depends, Query, Request
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
@@ -16,9 +16,10 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     SnapshotDependency,
     TileSnapshotDependency,
+    select_route_snapshot,
 )
 from tilemesh.viewer.floor_plan import list_source_tiles
-from tilemesh.viewer.floors import find_floor_index
+from tilemesh.viewer.floors import find_floor_index, list_nearby_tiles
 from tilemesh.viewer.measurement import MeasurementEnd
 from tilemesh.viewer.route_stretches import Stretch
 from tilemesh.viewer.routing import (
@@ -32,6 +33,9 @@ from tilemesh.viewer.routing import (
 from tilemesh.viewer.stairs import list_stair_lines
 from tilemesh.viewer.tablet_map import RouteRequest
 from tilemesh.viewer.trust import Freshness
+
+_NEARBY_M: Final = 2.0
+"""Exceeds a person's height, and the reach of the rules on drops and bridges."""
 
 router = APIRouter(tags=["navigation"])
 Position = Annotated[list[Coordinate], Query(min_length=3, max_length=3, description="x, y and z.")]
@@ -84,6 +88,10 @@ class RouteAnswer(ApiModel):
     versions: list[int]
     """The version of each of `tiles`."""
     stale_tile_count: int
+    nearby_tiles: list[int]
+    """The tiles within 2 m of the route. A change of one of them may close it."""
+    nearby_sequences: list[int]
+    """The sequence of each of `nearby_tiles`, as `tile_sequences` of the status."""
     hazards: list[int]
     """The ids of the hazard markers within 1 m of the target, or of every route to it."""
     is_verified: bool
@@ -184,6 +192,7 @@ RouteOptionsDependency = Annotated[RouteOptions, Depends()]
 
 @router.get("/route")
 def get_route(
+    request: Request,
     tablet_map: MapDependency,
     snapshot: SnapshotDependency,
     options: RouteOptionsDependency,
@@ -196,13 +205,19 @@ def get_route(
     ] = None,
 ) -> RouteAnswer:
     """A route through known free space, or the reason why there is none."""
-    route = tablet_map.answer_route(snapshot, options.create_request(floor, x, y, z))
+    query = options.create_request(floor, x, y, z)
+    snapshot = select_route_snapshot(request, tablet_map, snapshot, query.body)
+    route = tablet_map.answer_route(snapshot, query)
     states = tablet_map.get_trust(snapshot).states
+    distance_m = _NEARBY_M + query.body.width_m / 2
+    nearby_tiles = list_nearby_tiles(tablet_map.grid, route.points, distance_m)
     tiles = list(range(tablet_map.grid.tile_count)) if route.reason else route.tiles
     return RouteAnswer(
         **vars(replace(route, tiles=tiles)),
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in tiles],
+        nearby_tiles=nearby_tiles,
+        nearby_sequences=list(map(snapshot.get_sequence, nearby_tiles)),
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),
     )
 

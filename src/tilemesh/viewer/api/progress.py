@@ -1,15 +1,17 @@
 """How much of each floor is mapped and explored."""
 
-from fastapi import APIRouter
+from fastapi import APIRouter, Request
 
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     MapDependency,
     TileSnapshotDependency,
+    select_route_snapshot,
 )
 from tilemesh.viewer.floor_areas import measure_areas
 from tilemesh.viewer.floor_plan import list_source_tiles
+from tilemesh.viewer.routing import DEFAULT_PERSON
 
 router = APIRouter(tags=["status"])
 
@@ -58,9 +60,10 @@ class FloorProgress(ApiModel):
 
 @router.get("/progress")
 def get_progress(
-    tablet_map: MapDependency, snapshot: TileSnapshotDependency
+    request: Request, tablet_map: MapDependency, snapshot: TileSnapshotDependency
 ) -> list[FloorProgress]:
     """How much of each floor is mapped and explored, and whether a person's route reaches it."""
+    snapshot = select_route_snapshot(request, tablet_map, snapshot, DEFAULT_PERSON)
     reachable_floors = tablet_map.list_reachable_floors(snapshot)
     floors = []
     for floor in tablet_map.floors:

@@ -108,3 +108,10 @@ def approve_recovery(
     if recovery_id not in offered_ids:
         raise HTTPException(409, f"no stalled region has recovery_id {recovery_id} any more")
     tablet_map.annotations.add_recovery_id(recovery_id)
+
+
+@router.delete("/missing-marker-sorties/{number}", status_code=204)
+def accept_missing_sortie(tablet_map: MapDependency, number: Annotated[int, Path(ge=0)]) -> None:
+    """Accept that markers of that sortie may be missing, which ends the warning on all tablets."""
+    if number in tablet_map.annotations.read_marker_list().missing_sorties:
+        tablet_map.annotations.accept_missing_sortie(number)

@@ -149,6 +149,8 @@ class Status(ApiModel):
     older_floor: list[OlderFloor]
     floor_observed_s: list[float | None]
     """By floor, the time since which a tenth of its mapped tiles are unobserved."""
+    unknown_age_floors: list[int]
+    """Floors whose time precedes an outage that no clock has measured: they may be far older."""
     cut_off_tiles: list[int]
     """Tiles whose shard or floor is silent."""
     cut_off_floors: list[int]
@@ -171,7 +173,10 @@ class Status(ApiModel):
     uncopied_marker_ids: list[int]
     """The markers whose current revision no quorum of drones has confirmed."""
     may_lack_markers: bool
-    """No quorum of drones has been read since a restart or for 20 s, or the file was damaged."""
+    """No quorum of drones has been read since a restart or for 20 s, the file was damaged, or
+    there are `missing_marker_sorties`."""
+    missing_marker_sorties: list[int]
+    """Earlier sorties whose end this tablet has missed, and whose markers none has passed on."""
     marker_recovery_id: int | None
     """Set while no marker can be saved until `PUT /api/recoveries/{id}` replaces the holders."""
     changed_cell_count: int
@@ -261,6 +266,7 @@ def get_status(
         tile_observed_s=list(map(times.get_tile_time, range(len(views)))),
         older_floor=older_floor,
         floor_observed_s=list(map(times.compute_floor_time, tablet_map.floors)),
+        unknown_age_floors=[f.index for f in tablet_map.floors if times.has_unknown_age(f)],
         cut_off_tiles=sorted(trust.cut_off_tiles),
         cut_off_floors=list(trust.cut_off_floors),
         stalled_floors=trust.stalled_floors,
@@ -278,7 +284,8 @@ def get_status(
         ),
         markers=marker_list.markers,
         uncopied_marker_ids=marker_list.uncopied_ids,
-        may_lack_markers=marker_list.is_damaged or snapshot.may_lack_markers,
+        may_lack_markers=marker_list.may_be_partial or snapshot.may_lack_markers,
+        missing_marker_sorties=marker_list.missing_sorties,
         marker_recovery_id=status.marker_recovery_id if status else None,
         changed_cell_count=(
             sum(map(len, snapshot.status.changed_cells.values())) if snapshot.status else 0

@@ -87,7 +87,7 @@ class ExportContent:
         marker_list = tablet_map.annotations.read_marker_list()
         self.markers = [version for m in marker_list.markers for version in m.list_versions()]
         self.markers = self.list_markers(floor)
-        self.may_lack_markers = marker_list.is_damaged or snapshot.may_lack_markers
+        self.may_lack_markers = marker_list.may_be_partial or snapshot.may_lack_markers
         layers = range(tablet_map.grid.shape[2])
         if floor is not None:  # A face belongs to the floor that it faces, even from the next tile.
             interval_m = get_probe_interval(tablet_map.grid, self.floors[0])

@@ -28,7 +28,7 @@ class NoteList(PrintedList):
 def _wrap_marker(marker: Marker) -> Iterator[Line]:
     x, y, _ = marker.position
     heading = f"{marker.label}: floor {marker.floor}, x {x:.1f} m, y {y:.1f} m"
-    signature = ", ".join(filter(None, (marker.author, marker.written_at)))
+    signature = ", ".join(filter(None, (marker.format_authors(), marker.written_at)))
     if marker.conflicts:
         signature = f"One of {len(marker.conflicts) + 1} conflicting versions. {signature}"
     paragraphs = *marker.text.expandtabs(4).splitlines(), *signature.splitlines()

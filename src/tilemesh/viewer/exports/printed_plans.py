@@ -78,7 +78,7 @@ _SETTINGS: Final[dict[Any, Any]] = {
 def write_pdf(content: ExportContent, path: Path) -> None:
     site = content.read_site_name()
     authors = (decision.value.author for decision in content.map.annotations.read_decisions())
-    text = "".join([site, *authors, *(marker.text + marker.author for marker in content.markers)])
+    text = "".join([site, *authors, *(m.text + m.format_authors() for m in content.markers)])
     footer = f"{site}    Printed {datetime.now().astimezone():%Y-%m-%d %H:%M %Z}"
     buffer = io.BytesIO()  # After a failed write, Matplotlib raises zlib.error instead of OSError.
     with (
@@ -122,7 +122,8 @@ def _describe_sheet(content: ExportContent, floor: Floor, scale: float) -> list[
     uncertainty_m = compute_floor_uncertainty(layout.grid, content.snapshot, floor)
     lines = [
         f"Mission time {format_clock(content.snapshot.t)}    Level {floor.level_m:.1f} m    "
-        f"Scale 1:{scale:g} on A4 at 100%    Mapped {area_m2:,.0f} m², to ±{uncertainty_m:g} m",
+        f"Scale 1:{scale:g} on A4 at 100%    "
+        f"Mapped {area_m2:,.0f} m², 90% to ±{uncertainty_m:g} m",
         f"White, blue, yellow: {CLAIM}.",
         describe_search(content, floor),
         f"Entrance (arrow): floor {find_floor_index(layout, layout.entrance[2])}, "

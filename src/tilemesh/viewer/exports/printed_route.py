@@ -128,6 +128,8 @@ def _list_lines(content: ExportContent, request: RouteRequest, route: Route) -> 
         * (width_m < MAX_WIDTH_M),
         "Check slopes and stairs on site: the map shows shape, not strength.",
     ]
+    if route.tightest.width_m < body.width_m or route.min_headroom_m < body.height_m:
+        paragraphs.insert(-1, "The map has the requested room, but only this much is certain.")
     if (gap_m := math.dist(start[:2], route.points[0][:2])) >= _MIN_REPORTED_GAP_M:
         paragraphs.append(f"The first {gap_m:.1f} m from the start are not verified.")
     if (gap_m := math.dist(request[1:3], route.points[-1][:2])) >= _MIN_REPORTED_GAP_M:

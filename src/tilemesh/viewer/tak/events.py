@@ -73,7 +73,7 @@ def iterate_marker_items(
                 _MARKER_TYPES[version.kind],
                 "h-g-i-g-o",
                 f"{version.label}, floor {version.floor}",
-                f"{version.text}\nBy {version.author or 'an unknown author'}.{note}",
+                f"{version.text}\nBy {version.format_authors() or 'an unknown author'}.{note}",
                 _convert_position(site, version.position),
                 _MARKER_LIFETIME_S,
             )

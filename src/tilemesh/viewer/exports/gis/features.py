@@ -173,6 +173,7 @@ def _iterate_points(
         names = "kind", "text", "number", "author", "written_at", "is_saved"
         properties = {"type": "marker", "marker_id": marker.id}
         properties |= {name: getattr(marker, name) for name in names}
+        properties["coauthors"] = ", ".join(marker.coauthors)
         properties["has_conflicts"] = bool(marker.conflicts)
         if (route := routes.get(marker)) and route.reason:
             properties["no_route"] = REASON_MESSAGES[route.reason]

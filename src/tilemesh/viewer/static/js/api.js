@@ -12,8 +12,9 @@ export function abortReads() {
   readControllers.clear();
 }
 
-function createReadSignal() {
+function createReadSignal(signal) {
   const controller = new AbortController();
+  signal?.addEventListener("abort", () => controller.abort());
   readControllers.add(controller);
   setTimeout(() => readControllers.delete(controller) && controller.abort(), TIMEOUT_MS);
   return controller.signal;
@@ -33,7 +34,7 @@ export class ApiError extends Error {
  * is cached by the sequences in that status.
  */
 export async function sendRequest(path, options = {}) {
-  const { method, query = {}, headers, body, timeoutMs } = options;
+  const { method, query = {}, headers, body, timeoutMs, signal } = options;
   const parameters = new URLSearchParams();
   for (const [name, values] of Object.entries({ at_s: state.status?.atS ?? null, ...query })) {
     for (const value of [values].flat()) if (value !== null) parameters.append(name, value);
@@ -44,7 +45,8 @@ export async function sendRequest(path, options = {}) {
     method,
     headers: body && { "Content-Type": "application/json", ...headers },
     body: body && JSON.stringify(body),
-    signal: method || timeoutMs ? AbortSignal.timeout(timeoutMs ?? TIMEOUT_MS) : createReadSignal(),
+    signal:
+      method || timeoutMs ? AbortSignal.timeout(timeoutMs ?? TIMEOUT_MS) : createReadSignal(signal),
   });
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));

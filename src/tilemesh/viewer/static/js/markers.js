@@ -21,6 +21,7 @@ export function formatLabel(marker) {
 }
 
 /** Returns who wrote the version and when, or "" if an earlier release did. */
-export function formatSignature({ author, written_at: writtenAt }) {
-  return writtenAt ? `${author}, ${writtenAt.slice(0, 16).replace("T", " ")} UTC` : "";
+export function formatSignature({ author, coauthors, written_at: writtenAt }) {
+  const names = coauthors?.length ? `${author} with ${coauthors.join(", ")}` : author;
+  return writtenAt ? `${names}, ${writtenAt.slice(0, 16).replace("T", " ")} UTC` : "";
 }

@@ -54,6 +54,7 @@ export const state = {
   /** The recovery whose possible loss the operator is reading. */
   recoveryId: null,
   markerRecovery: null,
+  missingMarkers: null,
   /** The {order} that the operator is asked to confirm, and the `problem` of its last request. */
   orderDraft: null,
   /** The last responses of `api/findings`, and {id} of the one whose details are open. */

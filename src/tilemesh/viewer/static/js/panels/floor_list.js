@@ -57,7 +57,8 @@ function updateRow(row, floor) {
   if (share === undefined || mayLackTiles(floor)) row.shareText.textContent = "…";
   else row.shareText.textContent = isComplete ? "Complete" : formatShare(share);
   const ageS = state.status && getUnobservedAge([state.status.floor_observed_s[floor]]);
-  row.ageText.textContent = ageS ? `${formatDuration(ageS)} ago` : "";
+  // Under "CHANGED", "ago" would read as the time of the change.
+  row.ageText.textContent = ageS ? `${formatDuration(ageS)} old` : "";
   row.statusText.textContent = describeFloor(floor);
   row.bar.style.width = `${100 * (share ?? 0)}%`;
 }

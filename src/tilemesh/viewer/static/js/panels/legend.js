@@ -25,10 +25,15 @@ function createEntry(label, draw) {
   return createElement("li", {}, canvas, label);
 }
 
-function createAreaEntry({ name, label, color }) {
+/** With `tint`, half of the swatch has the colour of the same floor if it is not verified. */
+function createAreaEntry({ name, label, color, tint }) {
   return createEntry(label, (context) => {
     context.fillStyle = name === "unknown" ? createHatch(context) : color;
     context.fillRect(0, 0, SWATCH_PX, SWATCH_PX);
+    if (tint) {
+      Object.assign(context, { fillStyle: tint, globalCompositeOperation: "multiply" });
+      context.fillRect(SWATCH_PX / 2, 0, SWATCH_PX / 2, SWATCH_PX);
+    }
     context.strokeRect(0.5, 0.5, SWATCH_PX - 1, SWATCH_PX - 1);
   });
 }
@@ -37,8 +42,12 @@ function listAreas() {
   const cutOff = { label: "Cut off", color: CUT_OFF_TINT };
   const unverified = { label: state.layout.unverified_label, color: state.layout.unverified_color };
   const backdrop = [{ ...getSpace("blocked"), label: "Blocked or hole" }, getSpace("unknown")];
+  const spaces = state.layout.legend.map((entry) =>
+    ["slope", "low"].includes(entry.name) ? { ...entry, tint: unverified.color } : entry,
+  );
+  const darker = { ...unverified, label: `${unverified.label} (darker)` };
   return {
-    access: [...state.layout.legend.toSpliced(1, 0, unverified), cutOff],
+    access: [...spaces.toSpliced(1, 0, darker), cutOff],
     headroom: [
       ...HEADROOM_BANDS,
       { ...unverified, label: "Darker: not verified" },

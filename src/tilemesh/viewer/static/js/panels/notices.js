@@ -85,7 +85,7 @@ function* listContactNotices(status) {
     yield [
       "withheld",
       `Updates of ${formatFloors(status.withheld_floors)} arrive, but one collapse could destroy ` +
-        "every saved copy. The scouts keep theirs until the replicas spread over the floors.",
+        "every saved copy. The scouts keep theirs until a tablet or another floor has one.",
     ];
   }
   yield* listUnheardFloorNotices(status);
@@ -122,7 +122,7 @@ function* listNotices() {
   } else {
     yield* listContactNotices(status); // Contacts are not stored during a storage failure.
   }
-  if (status.may_lack_markers) {
+  if (status.may_lack_markers && !status.missing_marker_sorties.length) {
     yield [
       "error",
       "After a restart, an outage or damage to their file, markers and hazards may be missing.",
@@ -135,6 +135,13 @@ function* listNotices() {
   }
   if (status.overruled_regions.length) {
     yield ["error", "A concurrent change has replaced a priority area. Open Priority to see it."];
+  }
+  if (status.unknown_age_floors.length) {
+    yield [
+      "unobserved",
+      `Parts of ${formatFloors(status.unknown_age_floors)} may be older than shown: ` +
+        "no clock kept running while the tablet was off.",
+    ];
   }
   const agesS = status.floor_observed_s.map((t) => getUnobservedAge([t]));
   const unobservedFloors = [...agesS.keys()].filter((floor) => agesS[floor]);
@@ -164,7 +171,7 @@ function* listNotices() {
   if (uncertainTiles.length) {
     const metres = uncertainties.reduce((a, b) => Math.max(a, b));
     const floors = formatFloors(listTileFloors(uncertainTiles));
-    yield ["drift", `Positions may be off by up to ${metres} m on ${floors}. See Accuracy.`];
+    yield ["drift", `Positions may be off by ${metres} m or more on ${floors}. See Accuracy.`];
   }
   if (state.rolledBackTileCount) {
     const tiles = formatCount(state.rolledBackTileCount, "tile");

@@ -98,7 +98,7 @@ function createTileCard(tile) {
     Received: tile.version ? `${formatAge(tile.received_s)} ago` : null,
     Evidence: tile.version ? `${formatArea(tile.evidence_m2)} of surface` : null,
     "Space seen": formatShare(cells.filter(Boolean).length / cells.length),
-    Accuracy: uncertaintyM ? `±${uncertaintyM} m, if the odometry is as declared` : null,
+    Accuracy: uncertaintyM ? `90% to ±${uncertaintyM} m, if the odometry is as declared` : null,
     "Odometry only": tile.unconstrained_axis && `No wall fixes ${tile.unconstrained_axis}`,
     Detail: QUALITY_LABELS[tile.quality] ?? null,
   });

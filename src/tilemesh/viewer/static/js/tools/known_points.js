@@ -44,6 +44,7 @@ export function createKnownPointsForm() {
       (error) => `Not saved: ${describeError(error)}.`,
     );
     button.disabled = false;
+    result.scrollIntoView({ block: "nearest" });
   });
   const hint = createHint("Give each tapped point's latitude and longitude. Far apart is best.");
   const summary = createElement("summary", {}, "These are known points…");

@@ -65,10 +65,10 @@ export function createRouteQuery(target) {
   return { floor, x, y, z: hasHeight ? z : null, start: getStart(target), ...body };
 }
 
-async function fetchRoute(target) {
+async function fetchRoute(target, signal) {
   const minimumVersions = readMinimumVersions();
   try {
-    const route = await fetchJson("route", { query: createRouteQuery(target) });
+    const route = await fetchJson("route", { query: createRouteQuery(target), signal });
     if (listRolledBackTiles(route.tiles, route.versions, minimumVersions).length) {
       return { error: "The tablet restarted and is fetching tiles along the route again." };
     }
@@ -128,6 +128,12 @@ function listVerificationItems(route) {
   ];
 }
 
+/** Returns whether the tablet has newer tiles along `route` than those that it was found in. */
+function isOutdated({ nearby_tiles: tiles, nearby_sequences: sequences }) {
+  const isNewer = (tile, index) => parseInt(state.status.tile_sequences[tile]) > sequences[index];
+  return state.layout.is_live && tiles.some(isNewer);
+}
+
 /** Yields a sentence for each other reason to distrust the route than a hazard on it. */
 function* listWarnings(route, target) {
   for (const { id, kind, floor, position } of listAllVersions()) {
@@ -140,6 +146,7 @@ function* listWarnings(route, target) {
     yield `Within 0.5 m of a drop for ${describeStretches(route, route.drop_stretches)}.`;
   }
   if (route.hazardKey !== getHazardKey()) yield "A hazard has changed. Finding the route again…";
+  else if (isOutdated(route)) yield "The map has changed along this route. Checking it again…";
   if (state.status.may_lack_markers) yield "Hazard markers may be missing.";
   const dropM = target.position[2] - route.points.at(-1)[2];
   if (target.body.traveler === "person" && dropM >= MIN_REPORTED_END_DROP_M) {
@@ -190,9 +197,12 @@ function createRouteCard(route) {
   const gapM = measureDistance(first, start);
   const endGapM = measureDistance(route.points.at(-1), state.routeTarget.position);
   const ageS = getUnobservedAge(listRouteTimes(route, state.routeTarget.body.width_m / 2));
+  // A phone shows little more of the card than its title.
+  const isOld = route.hazardKey !== getHazardKey() || isOutdated(route);
+  const name = isOld ? "Rechecking route" : route.is_verified ? "Verified route" : "Route";
   return createCard(
     route.hazards.length ? "bad" : warnings.length || !route.is_verified ? "warning" : "good",
-    `${route.is_verified ? "Verified route" : "Route"}: ${formatLength(route.length_m)}`,
+    `${name}: ${formatLength(route.length_m)}`,
     route.hazards.length &&
       createHint(`No route avoids hazard ${formatHazardNumbers(route.hazards)}.`),
     ...listVerificationItems(route),
@@ -215,7 +225,7 @@ function createRouteCard(route) {
 
 /** Requests the route whenever its target, the map or a hazard changes, and after a failure. */
 function startRouteSync() {
-  let lastRequest = {};
+  let [lastRequest, controller] = [{}, null];
   const refreshRoute = createTask(async () => {
     const target = state.routeTarget;
     if (!target || !state.status) return;
@@ -224,11 +234,15 @@ function startRouteSync() {
     const isAnswered = state.route && !state.route.error;
     if (isAnswered && lastRequest.target === target && lastRequest.key === key) return;
     const { atS } = state.status;
-    const route = { ...(await fetchRoute(target)), hazardKey };
+    controller = new AbortController();
+    const route = { ...(await fetchRoute(target, controller.signal)), hazardKey };
     lastRequest = { target, key };
     if (target === state.routeTarget && atS === state.atS) updateState({ route });
   });
-  watchState(["routeTarget"], refreshRoute);
+  watchState(["routeTarget"], () => {
+    controller?.abort(); // A new target does not wait for the previous one's answer.
+    refreshRoute();
+  });
   watchState(["status"], createTask(refreshRoute, state.layout.is_live ? REFRESH_INTERVAL_MS : 0));
 }
 

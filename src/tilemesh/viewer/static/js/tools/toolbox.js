@@ -42,7 +42,12 @@ export function startToolbox() {
   watchState(["tool", "view", "floor", "atS", "isConnected"], () => {
     if (state.isConnected) updateState({ error: null });
   });
-  watchState(["tool"], () => getElement("tool-panel").replaceChildren(tools[state.tool].panel));
+  watchState(["tool"], () => {
+    const [container, { panel }] = [getElement("tool-panel"), tools[state.tool]];
+    if (container.contains(panel)) return;
+    container.replaceChildren(panel);
+    container.scrollTop = 0; // A tool's result and its warnings are at the top.
+  });
   return (point) => {
     tools[state.tool].handlePick?.(point);
     if (!PANEL_TOOLS.includes(state.tool)) return;

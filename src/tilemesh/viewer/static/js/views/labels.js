@@ -92,11 +92,14 @@ export class LabelLayer {
         height,
       })),
     );
-    const isClear = (box) =>
-      Math.abs(2 * box.x - clientWidth) <= clientWidth - width &&
-      Math.abs(2 * box.y - clientHeight) <= clientHeight - height &&
-      !this.#occupied.some((other) => overlapsBox(box, other));
-    this.#occupied.push(candidates.find(isClear) ?? candidates[0]);
+    const visible = candidates.filter(
+      (box) =>
+        Math.abs(2 * box.x - clientWidth) <= clientWidth - width &&
+        Math.abs(2 * box.y - clientHeight) <= clientHeight - height,
+    );
+    const countOverlaps = (box) => this.#occupied.filter((other) => overlapsBox(box, other)).length;
+    const counts = visible.map(countOverlaps);
+    this.#occupied.push(visible[counts.indexOf(Math.min(...counts))] ?? candidates[0]);
     return this.#occupied.at(-1);
   }
 }

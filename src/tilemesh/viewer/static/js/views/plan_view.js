@@ -34,6 +34,7 @@ import {
   drawStairs,
   drawText,
   drawUnseenSpace,
+  measureText,
 } from "./symbols.js";
 
 const MARGIN_PX = 12;
@@ -252,6 +253,7 @@ export class PlanView {
       context.strokeRect(...box);
     }
     if (width < MIN_LABELLED_TILE_PX || !style.text) return;
+    if (measureText(context, style.text, 13) > width) return; // Neighbours would read as one.
     const [x, y] = [left + width / 2, top + height / 2];
     const hasDetail = style.detail && width >= MIN_DETAILED_TILE_PX;
     drawText(context, [x, hasDetail ? y - 8 : y], style.text, 13);

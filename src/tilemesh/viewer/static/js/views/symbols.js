@@ -83,9 +83,19 @@ export function drawLine(context, points, color, width, dash = []) {
 }
 
 /** Draws dark text with a white outline, centred on (x, y). */
+function formatFont(sizePx) {
+  return `bold ${sizePx}px system-ui, sans-serif`;
+}
+
+/** Returns the width in pixels that `drawText` needs. */
+export function measureText(context, text, sizePx) {
+  context.font = formatFont(sizePx);
+  return context.measureText(text).width;
+}
+
 export function drawText(context, [x, y], text, sizePx) {
   Object.assign(context, {
-    font: `bold ${sizePx}px system-ui, sans-serif`,
+    font: formatFont(sizePx),
     textAlign: "center",
     textBaseline: "middle",
   });
