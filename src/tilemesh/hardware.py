@@ -1,6 +1,8 @@
 """Runs one node on the caller's own sensor, pose estimate, radio and flight controller."""
 
 from abc import ABC, abstractmethod
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
 
@@ -138,6 +140,18 @@ def run_node(
     its page at `viewer`, which comes from `create_endpoint`. If it finds records but hears no
     swarm, it raises `LaunchError` unless `launch` is "resume" or "new".
     """
+    with claim_node(directory, name, viewer, launch) as run_on_devices:
+        run_on_devices(hardware)
+
+
+@contextmanager
+def claim_node(
+    directory: str | Path, name: str, viewer: Endpoint | None, launch: LaunchCommand | None
+) -> Iterator[Callable[[Devices | Hardware], None]]:
+    """Check and lock the node's files, and yield the function that runs it.
+
+    Open the devices inside this context, so that a refused start has touched none.
+    """
     run_directory = RunDirectory(directory)
     plan = run_directory.read_current_plan()
     names = plan.list_names(plan.node_ids)
@@ -152,25 +166,25 @@ def run_node(
     is_tablet = node_id in plan.tablet_ids
     if (viewer or launch) and not is_tablet:
         raise ScenarioError(f"name is {name!r}; only the tablet can have a viewer or a launch")
-    if is_tablet and (plan.sortie.number or plan.joined):
-        if launch == "new":
-            raise ScenarioError(f'{directory} has later sorties; plan again for a "new" launch')
-        launch = "resume"
-    if is_tablet and node_id != TABLET_ID:  # Two tablets that start at once would each launch.
-        if launch == "new":
-            raise ScenarioError(f'name is {name!r}; only tablet 0 can start a "new" launch')
-        launch = "resume"
-    if isinstance(hardware, Devices) and not (is_tablet or (hardware.sensor and hardware.flight)):
-        raise ScenarioError(f"name is {name!r}; a drone's Devices need a sensor and a flight")
+    if launch == "new" and (plan.sortie.number or plan.joined):
+        raise ScenarioError(f'{directory} has later sorties; plan again for a "new" launch')
+    if launch == "new" and node_id != TABLET_ID:  # Two that start at once would each launch.
+        raise ScenarioError(f'name is {name!r}; only tablet 0 can start a "new" launch')
     files = LaunchFiles(run_directory, plan, node_id)
     if files.record is None or files.record.replaced_launch_id is None:
         claim_node_files(run_directory, files.get_plan(), (node_id,))
-    load_node_kernels(plan)
-    with lock_node_files(run_directory, plan, (node_id,)):
-        if not isinstance(hardware, Devices):
-            hardware = _split_hardware(hardware, node_id, plan)
+
+    def run_on_devices(devices: Devices | Hardware) -> None:
+        if not isinstance(devices, Devices):
+            devices = _split_hardware(devices, node_id, plan)
+        if not (is_tablet or (devices.sensor and devices.flight)):
+            raise ScenarioError(f"name is {name!r}; a drone's Devices need a sensor and a flight")
         hook = _create_tablet_hook(viewer) if is_tablet else None
-        DeviceHost(run_directory, files, node_id, hardware, launch, hook).run()
+        DeviceHost(run_directory, files, node_id, devices, launch, hook).run()
+
+    with lock_node_files(run_directory, plan, (node_id,)):
+        load_node_kernels(plan)
+        yield run_on_devices
 
 
 def _split_hardware(hardware: Hardware, node_id: int, plan: MissionPlan) -> Devices:

@@ -14,7 +14,7 @@ import socket
 import struct
 import threading
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Final
 
 from tilemesh.adapters.config import RadioConfig
@@ -103,6 +103,13 @@ class DatagramLink:
                     self._record_address(frame := datagram[_POSITION.size :], source)
                     return ReceivedFrame(frame, distance_m)
         return None
+
+    def discard_frames(self) -> None:
+        """Drop the datagrams that have waited since the bind, whose launch beacons are outdated."""
+        for udp_socket in self._sockets:
+            with suppress(OSError):
+                while True:
+                    udp_socket.recv(_MAX_DATAGRAM_BYTES)
 
     def _record_address(self, frame: bytes, source: Address) -> None:
         """A launch beacon is authenticated, and every node sends one when it starts."""

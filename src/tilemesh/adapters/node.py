@@ -12,7 +12,7 @@ from tilemesh.adapters.config import DevicesConfig, load_devices
 from tilemesh.adapters.direct_radio import DatagramLink, DirectRadio
 from tilemesh.adapters.local_frame import LocalFrame
 from tilemesh.adapters.supervised_sensor import SupervisedSensor
-from tilemesh.hardware import Devices, Endpoint, FlightPhase, run_node
+from tilemesh.hardware import Devices, Endpoint, FlightPhase, Vector, claim_node
 from tilemesh.protocol.joined_plan import select_team_plan
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.runtime.deployment.node_config import load_config
@@ -72,25 +72,32 @@ class AdapterNode:
         that still follows its node lands.
         """
         plan, scenario, flight, sensor = self._plan, self.directory.read_scenario(), None, None
-        load_adapter_kernels(plan)
+        start_position = plan.get_start_position(self._node_id)
+
+        def get_position() -> Vector:
+            return flight.get_position() if flight else start_position
+
         with ExitStack() as stack:
-            if self.tablet_number is None:
-                flight, sensor = _open_drone(
-                    self._devices, select_team_plan(plan, self._node_id), scenario.sensor, stack
-                )
-            start_position = plan.get_start_position(self._node_id)
-            get_position = flight.get_position if flight else lambda: start_position
+            # Closing the autopilot lands the drone, so it is opened after all that can be refused.
+            run_on_devices = stack.enter_context(
+                claim_node(self.directory.path, self.name, viewer, launch)
+            )
+            load_adapter_kernels(plan)
             link = DatagramLink(
                 self._devices.radio, self._config, scenario.radio, get_position, stack, plan
             )
             record = (
                 None if launch == "new" else LaunchFiles(self.directory, plan, self._node_id).record
             )
+            if self.tablet_number is None:
+                flight, sensor = _open_drone(
+                    self._devices, select_team_plan(plan, self._node_id), scenario.sensor, stack
+                )
+            link.discard_frames()
             clock = create_node_clock(record, warns_of_outage=launch == "resume")
             radio = DirectRadio(self._node_id, plan, link, clock, stack)
-            devices = Devices(clock, radio, sensor, flight)
             report(f"{self.name}'s {READY_TEXT}, on UDP {link.address[0]}:{link.address[1]}")
-            run_node(self.directory.path, self.name, devices, viewer=viewer, launch=launch)
+            run_on_devices(Devices(clock, radio, sensor, flight))
         return flight.failure if flight else None
 
 
@@ -102,8 +109,8 @@ def _open_drone(
 
     assert config.frame and config.flight and config.sensor  # noqa: PT018
     frame, navigation = LocalFrame(config.frame), plan.navigation
-    flight = MavlinkFlight(config.flight, frame, navigation, stack)
     camera = RosSensor(config.sensor, frame, section, UptimeClock())
+    flight = MavlinkFlight(config.flight, frame, navigation, stack)
     sensor = SupervisedSensor(camera, flight, config.sensor, navigation.speed_m_s)
     sensor.wait_until_ready(config.startup_timeout_s)
     offset_m = math.dist(flight.get_position()[:2], plan.entrance[:2])

@@ -173,9 +173,10 @@ def _run_on_devices(
     received_signals: list[int] = []
 
     def interrupt_node(signal_number: int, frame: object) -> None:
-        """The drone then lands."""
+        """The drone then lands. A further signal would interrupt that."""
         received_signals.append(signal_number)
-        raise KeyboardInterrupt
+        if len(received_signals) == 1:
+            raise KeyboardInterrupt
 
     for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
         if signal.getsignal(signal_number) is not signal.SIG_IGN:

@@ -4,7 +4,10 @@ A thread streams the setpoints and watches the pose, so neither waits for the no
 """
 
 import contextlib
+import hashlib
 import logging
+import math
+import socket
 import sys
 import threading
 import time
@@ -30,14 +33,34 @@ _LANDING_TIMEOUT_S: Final = 3.0
 _logger = logging.getLogger(__name__)
 
 
+def _lock_connection(config: FlightConfig) -> socket.socket:
+    """Keep any other node of this computer from the autopilot, until the socket is closed.
+
+    The name is in the abstract namespace of unix(7), so it ends with its process.
+    """
+    name = hashlib.blake2s(f"{config.connection} {config.system_id}".encode()).hexdigest()
+    lock_socket = socket.socket(socket.AF_UNIX)
+    try:
+        lock_socket.bind(f"\0tilemesh-flight-{name}")
+    except OSError as error:
+        lock_socket.close()
+        raise DeviceError(
+            f"flight.connection: another node already flies system {config.system_id} on "
+            f"{config.connection}; stop it first ({error})"
+        ) from error
+    return lock_socket
+
+
 class _Connection:
     """A broken connection loses all messages, so it counts as a silent autopilot."""
 
     def __init__(self, config: FlightConfig) -> None:
+        self._lock_socket = _lock_connection(config)
         try:
             with contextlib.redirect_stdout(sys.stderr):
                 self._port = mavutil.mavlink_connection(config.connection, config.baud, retries=0)
         except OSError as error:
+            self._lock_socket.close()
             raise DeviceError(
                 f"flight.connection: cannot open {config.connection}: {error}"
             ) from error
@@ -49,7 +72,10 @@ class _Connection:
             self, config.system_id, mavlink.MAV_COMP_ID_ONBOARD_COMPUTER
         )
         self.protocol.robust_parsing = True
-        self.close = self._port.close
+
+    def close(self) -> None:
+        self._port.close()
+        self._lock_socket.close()
 
     def write(self, data: bytes) -> None:
         with contextlib.suppress(OSError):
@@ -70,12 +96,13 @@ class MavlinkFlight:
         self, config: FlightConfig, frame: LocalFrame, navigation: NavigationSpec, stack: ExitStack
     ) -> None:
         """`stack` lands the drone, and closes the connection."""
-        self._connection = stack.enter_context(contextlib.closing(_Connection(config)))
+        self._connection = _Connection(config)
         self._guidance = Guidance(self._connection.protocol, config, frame, navigation)
-        self._lock, self._is_closed = threading.Lock(), threading.Event()
+        self._lock, self._closing_deadline = threading.Lock(), math.inf
         self._idle_s = 0.0
         """Since the node last asked for the flight state."""
-        self._thread = threading.Thread(target=self._run_guidance, name="mavlink", daemon=True)
+        # No daemon, so that it sends the command to land even if `_stop_thread` is interrupted.
+        self._thread = threading.Thread(target=self._run_thread, name="mavlink")
         self._thread.start()
         stack.callback(self._stop_thread)
 
@@ -117,9 +144,21 @@ class MavlinkFlight:
         with self._lock:
             self._guidance.land()
 
+    def _run_thread(self) -> None:
+        with contextlib.closing(self._connection):
+            self._run_guidance()
+
+    def _has_closed(self) -> bool:
+        guidance = self._guidance
+        if self._closing_deadline == math.inf and not threading.main_thread().is_alive():
+            self._start_closing()
+        is_landing_due = guidance.stage is Stage.LANDING and guidance.vehicle.is_in_control_mode
+        return self._closing_deadline < (time.monotonic() if is_landing_due else math.inf)
+
     def _run_guidance(self) -> None:
         guidance, polled_at, is_reported = self._guidance, time.monotonic(), False
-        while not self._is_closed.wait(polled_at + SETPOINT_INTERVAL_S - time.monotonic()):
+        while not self._has_closed():
+            time.sleep(max(0.0, polled_at + SETPOINT_INTERVAL_S - time.monotonic()))
             messages, now = self._connection.read_messages(), time.monotonic()
             with self._lock:
                 for message in messages:
@@ -137,16 +176,10 @@ class MavlinkFlight:
                     "%s. The drone %s; restart its node to fly again.", guidance.failure, action
                 )
 
-    def _stop_thread(self) -> None:
+    def _start_closing(self) -> None:
         self.land()
-        guidance, deadline = self._guidance, time.monotonic() + _LANDING_TIMEOUT_S
-        try:
-            while (
-                guidance.stage is Stage.LANDING
-                and guidance.vehicle.is_in_control_mode
-                and time.monotonic() < deadline
-            ):
-                time.sleep(SETPOINT_INTERVAL_S)
-        finally:
-            self._is_closed.set()
-            self._thread.join()
+        self._closing_deadline = time.monotonic() + _LANDING_TIMEOUT_S
+
+    def _stop_thread(self) -> None:
+        self._start_closing()
+        self._thread.join()

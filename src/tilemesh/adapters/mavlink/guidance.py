@@ -65,6 +65,8 @@ class Guidance:
         self._waypoint: tuple[Vector, float] | None = None
         self._setpoint = self._create_setpoint()
         self._ground_z_m, self._climb_target, self._has_armed = 0.0, frame.origin, False
+        self._is_landing_inherited = False
+        """A landing from before this boot counts as done, since it may follow an order to land."""
         self._flown_s = self._now = self._stage_at = 0.0
         self._heartbeat_at = self._request_at = self._command_at = 0.0
 
@@ -79,6 +81,8 @@ class Guidance:
         phase = FlightPhase.EXHAUSTED if self.failure else FlightPhase.LANDED
         if vehicle.is_airborne or self.stage in (Stage.TAKING_OFF, Stage.FLYING):
             phase = FlightPhase.FLYING
+        if self._is_landing_inherited and not self.failure:
+            phase = FlightPhase.LANDED
         remaining_s = 0.0 if self.failure else remaining_s
         return FlightState(phase, vehicle.yaw_rad, remaining_s, self.stage is Stage.RELEASED)
 
@@ -149,6 +153,7 @@ class Guidance:
             self._enter_stage(Stage.FLYING)
         elif vehicle.is_armed and (vehicle.is_in_control_mode or is_landing):
             self._enter_stage(Stage.LANDING)
+            self._is_landing_inherited = True
         else:
             self._enter_stage(Stage.GROUNDED)
 
@@ -234,6 +239,7 @@ class Guidance:
 
     def _enter_stage(self, stage: Stage) -> None:
         self.stage, self._stage_at, self._command_at = stage, self._now, self._now
+        self._is_landing_inherited = False
 
     def _create_setpoint(self) -> Setpoint:
         return Setpoint(self.vehicle.position, self.vehicle.yaw_rad, self._navigation.speed_m_s)

@@ -6,7 +6,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from tilemesh.protocol.devices import Devices
-from tilemesh.protocol.hardware import FlightPhase
+from tilemesh.protocol.hardware import FlightPhase, FlightState
 from tilemesh.protocol.radio import (
     QUEUE_FRAMES,
     RadioCommand,
@@ -56,7 +56,7 @@ class DeviceHost:
             record = replace(record, mission_s=max(record.mission_s, stored_s))
         self._clock = MonotonicClock(devices.clock.get_time)
         self._membership = Membership(
-            node_id, self._is_tablet, record, command, self._clock, self._end_s
+            node_id, self._plan, record, command, self._clock, self._end_s
         )
         self._boot: NodeBoot | None = None
         self._boot_count, self._save_at = 0, 0.0
@@ -88,6 +88,7 @@ class DeviceHost:
     def _start_boot(self) -> None:
         membership = self._membership
         if (late_s := membership.get_time() - self._end_s) >= 0:
+            self._land_unsteered_drone()
             raise ScenarioError(
                 f"the mission ended {late_s:.0f} s before {self._name} was ready. "
                 'Correct get_time(), or start the tablet with launch="new"'
@@ -130,9 +131,21 @@ class DeviceHost:
             self._handle_event(self._readings.filter_event(event))
         if membership.state is State.WAITING:
             self._clock.update_time()
-            flight = self._devices.flight
-            state = self._readings.filter_state(flight.get_flight_state()) if flight else None
+            state = self._read_flight_state()
             membership.poll(state is not None and state.phase is FlightPhase.FLYING)
+            if membership.is_overdue:
+                self._land_unsteered_drone()
+
+    def _read_flight_state(self) -> FlightState | None:
+        flight = self._devices.flight
+        return self._readings.filter_state(flight.get_flight_state()) if flight else None
+
+    def _land_unsteered_drone(self) -> None:
+        """No node runs after the end of the mission, so its drone would hover."""
+        flight, state = self._devices.flight, self._read_flight_state()
+        is_hovering = state and state.phase is FlightPhase.FLYING and not state.has_autopilot
+        if flight and is_hovering and not self._is_tablet:
+            flight.land()
 
     def _run_node(self, boot: NodeBoot) -> None:
         """A frame is cancelled outside a launch, and while an earlier boot fills the queue."""

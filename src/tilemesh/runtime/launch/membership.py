@@ -1,6 +1,7 @@
 """Decides from launch beacons which launch a node is in, and keeps that launch's time.
 
-- Only a tablet starts a launch. A node that boots takes its launch and its time from a member.
+- Only tablet 0 starts a launch. A node that boots takes its launch and its time from a member.
+- Drones take off beside any member, so a tablet resumes a launch only if the operator has asked.
 - A drone never leaves a launch while it runs, and at a boot only for one of a higher number.
 - A member skips forward to any later time of its launch. No member's time decreases.
 """
@@ -12,6 +13,7 @@ import secrets
 from enum import Enum, auto
 from typing import Final, Literal
 
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, Launch, LaunchBeacon
 from tilemesh.runtime.launch.clock import MonotonicClock
 from tilemesh.runtime.launch.files import LaunchRecord
@@ -47,13 +49,19 @@ class Membership:
     def __init__(
         self,
         node_id: int,
-        is_tablet: bool,
+        plan: MissionPlan,
         record: LaunchRecord | None,
         command: LaunchCommand | None,
         clock: MonotonicClock,
         end_s: float,
     ) -> None:
-        self._node_id, self._is_tablet, self._command = node_id, is_tablet, command
+        self._node_id, self._command = node_id, command
+        self._is_tablet = node_id in plan.tablet_ids
+        sortie = plan.joined[-1].sortie if plan.joined else plan.sortie
+        self._scheduled_s = sortie.launch_s if sortie.number else -math.inf
+        """The launch time of a later sortie. Whoever prepared it has asked to resume until then."""
+        self._may_launch = node_id == TABLET_ID and not sortie.number
+        self._has_warned_of_records = False
         self._clock, self._end_s = clock, end_s
         self.state = State.WAITING
         self.launch = record.launch if record else None
@@ -110,13 +118,18 @@ class Membership:
                 self._schedule_reply()
             self._warn_of_launch(beacon)
 
+    @property
+    def is_overdue(self) -> bool:
+        """Whether the node still waits, although a flying drone would be steered by now."""
+        return self.state is State.WAITING and self._clock.timer_s >= _DRONE_TIMEOUT_S
+
     def poll(self, is_flying: bool) -> None:
         """Call this while the node waits. It raises `ScenarioError` if the node cannot start."""
         clock, mission_s = self._clock, self.get_time()
         if self._is_tablet:
             if clock.timer_s >= _TABLET_TIMEOUT_S:
                 self._select_launch()
-        elif clock.timer_s >= _DRONE_TIMEOUT_S and is_flying and mission_s < self._end_s:
+        elif self.is_overdue and is_flying and mission_s < self._end_s:
             _logger.warning("Node %d hears no swarm, and flies alone meanwhile.", self._node_id)
             self.state, self._offset_s = State.ALONE, mission_s - clock.elapsed_s
             self.boot_count += 1
@@ -179,17 +192,30 @@ class Membership:
             launches = filter(None, (self.launch, request and request.launch))
             number = 1 + max((item.number for item in launches), default=0)
             self._start_launch(number, min(0.0, self._clock.driver_s))
-        elif self._command is None and launch is None:
-            self._start_launch(0, self._clock.driver_s)
-        elif self._command is None and launch:
-            raise LaunchError(
-                f"the tablet hears no swarm, but there are records of launch "
-                f'{launch.launch_id:016x}. Pass launch="resume" if that flight continues, or '
-                'launch="new" to set its records aside, as after a bench test'
-            )
-        elif launch:
+        elif launch is None:
+            if self._command is None and self._may_launch:
+                self._start_launch(0, self._clock.driver_s)
+        elif self._command == "resume" or mission_s < self._scheduled_s:
             self._join_launch(launch, mission_s)
             self.has_unmeasured_outage = self._record.measure_age() is None
+        else:
+            self._refuse_records(launch)
+
+    def _refuse_records(self, launch: Launch) -> None:
+        """A further tablet goes on waiting, since tablet 0 may be about to start a new launch."""
+        text = f"the tablet hears no swarm, but there are records of launch {launch.launch_id:016x}"
+        if self._node_id == TABLET_ID:
+            text += '. Pass launch="resume" if that flight continues'
+            if self._may_launch:
+                text += ', or launch="new" to set its records aside, as after a bench test'
+            raise LaunchError(text)
+        if not self._has_warned_of_records:
+            self._has_warned_of_records = True
+            _logger.warning(
+                '%s. It waits for a swarm. To continue that flight, pass launch="resume" '
+                "(--launch resume); waiting drones then take off.",
+                text.capitalize(),
+            )
 
     def _start_launch(self, number: int, mission_s: float) -> None:
         self._join_launch(Launch(1 + secrets.randbelow(2**63 - 1), number), mission_s)
