@@ -21,8 +21,7 @@ lint: $(INSTALLED)
 # The kernels are compiled first, since every worker would otherwise compile them all. The workers
 # already fill the cores, so each gets only two for a mission of its own.
 pytest: $(INSTALLED) $(TAKY)/bin/taky
-	$(BIN)/python -c 'from tilemesh.evaluation import precompilation as p; p.precompile_kernels()'
-	$(BIN)/python -c 'from tilemesh.runtime import software_transceiver as s; s.load_transceiver_kernels()'
+	$(BIN)/python -c 'from tilemesh.evaluation import precompilation as p; from tilemesh.viewer import warm_up as w; p.precompile_kernels(*w.PAGE_TASKS)'
 	TILEMESH_WORKERS=2 $(BIN)/pytest --numprocesses logical --maxprocesses 32 --dist worksteal --durations 15
 
 # A short mission on the lowest versions that pyproject.toml declares.

@@ -47,6 +47,7 @@ from tilemesh.scenario.loader import load_scenario, parse_scenario
 from tilemesh.scenario.schema import Scenario
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import create_viewer_hook
+from tilemesh.viewer.warm_up import PAGE_TASKS
 from tilemesh.world.inspection.memory import check_memory
 from tilemesh.world.real_site import check_has_model
 from tilemesh.world.world import build_world
@@ -192,7 +193,7 @@ def run_mission(
         for number in range(len(scenario.all_tablets) if viewer else 0)
     }
     urls = {name: endpoint.url for name, endpoint in endpoints.items()}
-    with compile_in_background():
+    with compile_in_background(*PAGE_TASKS if viewer else ()):
         world = build_world(scenario)
         check_memory(world)
     with ScoringProcess(world, directory) as scoring:

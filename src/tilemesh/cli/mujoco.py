@@ -49,12 +49,13 @@ def fly_in_mujoco(
     from tilemesh.evaluation.extensions import check_extensions
     from tilemesh.evaluation.precompilation import compile_in_background
     from tilemesh.runtime.run_directory import RunDirectory
+    from tilemesh.viewer.warm_up import PAGE_TASKS
     from tilemesh.world.world import build_world
 
     check_extensions(scenario)
     RunDirectory(output_directory).check_unused()
     with report_compilation():
-        with compile_in_background():
+        with compile_in_background(*PAGE_TASKS if viewer else ()):
             world = build_world(scenario)
         load_adapter_kernels(world.create_mission_plan(b""))
     from tilemesh.mujoco_swarm.mission import fly_swarm

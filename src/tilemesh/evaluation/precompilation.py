@@ -22,6 +22,7 @@ from tilemesh.model.warm_up import (
     load_surface_kernels,
     load_verification_kernels,
 )
+from tilemesh.runtime.software_transceiver import load_transceiver_kernels
 from tilemesh.scenario.schema import BuildingSection, Scenario, SwarmSection
 from tilemesh.world.motion.collisions import find_contact
 from tilemesh.world.radio.air import Air
@@ -38,16 +39,19 @@ _SCENARIO = Scenario(
 )
 
 
-def precompile_kernels() -> None:
-    """Compile a mission's kernels in forked processes, unless they are cached."""
-    with compile_in_background():
+def precompile_kernels(*further_tasks: Callable[[], None]) -> None:
+    """Compile the nodes' and the simulation's kernels in forked processes, unless they are cached.
+
+    `further_tasks` load kernels of higher packages, such as the page's.
+    """
+    with compile_in_background(*further_tasks):
         pass
 
 
 @contextmanager
-def compile_in_background() -> Iterator[None]:
+def compile_in_background(*further_tasks: Callable[[], None]) -> Iterator[None]:
     """Run `precompile_kernels` beside the block, and wait for it unless the block raises."""
-    marker = get_compilation_marker()
+    marker = get_compilation_marker(*(task.__name__ for task in further_tasks))
     if count_usable_cores() == 1 or marker.exists():
         yield
         return
@@ -60,6 +64,8 @@ def compile_in_background() -> Iterator[None]:
         load_finding_kernels,
         load_localization_kernels,
         _load_radio_kernels,
+        load_transceiver_kernels,
+        *further_tasks,
         load_surface_kernels,
         _load_world_kernels,
     )

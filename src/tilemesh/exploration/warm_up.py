@@ -64,6 +64,8 @@ def load_exploration_kernels() -> None:
         select_relay_site(pilot.voxels.window, point, tree, point, np.array([point]))
         floor_survey.start_sectors([0])
         floor_survey.select_target(pilot, now, tree)
+        floor_survey._is_viewing = True
+        floor_survey.select_turn(pilot, 0.0, 1.0)
         survey.is_deploying = False
         survey.select_target(pilot, 0.0, tree)
         return len(tree) - 1

@@ -83,8 +83,8 @@ class KernelCache(FunctionCache):
                     path.unlink()
 
 
-def get_compilation_marker() -> Path:
-    """Return a path in the cache whose name changes with any imported kernel."""
+def get_compilation_marker(*task_names: str) -> Path:
+    """Return a path in the cache whose name changes with any imported kernel and `task_names`."""
     digests = sorted(compute_digest(cache.kernel, _DIGESTS) for cache in _CACHES)
     directory = min(Path(cache.cache_path) for cache in _CACHES)
-    return directory / f"compiled.{hash_text(repr(digests))}.nbt"
+    return directory / f"compiled.{hash_text(repr((digests, task_names)))}.nbt"

@@ -10,8 +10,15 @@ from tilemesh.model.appearance.store import AppearanceStore
 from tilemesh.model.field.cell_sets import (
     convert_to_mask,
 )
-from tilemesh.model.field.layout import CELL_COUNT
+from tilemesh.model.field.layout import (
+    CELL_COUNT,
+    FIRST_LEVEL_SITE,
+    ROW_COUNT,
+    get_direction_sign,
+)
+from tilemesh.model.field.site_codes import COLUMN_COUNT, FULL_MASK, MASK, SiteCodes
 from tilemesh.model.field.tile_state import TileState
+from tilemesh.model.field.views import TileView
 from tilemesh.model.findings.detector import PersonDetector
 from tilemesh.model.kernel import ignore_operations
 from tilemesh.model.sampling.changed_cells import spread_contradictions
@@ -23,9 +30,9 @@ from tilemesh.model.sampling.thin_returns import list_thin_patch_cells
 from tilemesh.model.sampling.tile_borders import mark_duplicates, transfer_samples
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.model.verification.codec import decode_values, encode_values
-from tilemesh.model.verification.layer import unpack_values
+from tilemesh.model.verification.layer import Verdict, pack_values, unpack_values
 from tilemesh.model.verification.store import VerificationStore
-from tilemesh.protocol.geometry import TileGrid
+from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TILE_CELLS, TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import Quality
 
@@ -54,6 +61,8 @@ def load_geometry_kernels() -> None:
     pack_samples(TileSamples(), ignore_operations)
     view = model.build_view(_fit_state(model, store), Quality.FULL)
     model.encode_view(replace(view, appearance=Appearance.from_blocks(1, list_blocks(view.codes))))
+    _sample_frame(model)[0].record_view(0, view)  # The frame votes on mapped patches.
+    get_direction_sign(0)
 
 
 def load_appearance_kernels() -> None:
@@ -76,7 +85,9 @@ def load_surface_kernels() -> None:
     model = SceneModel()
     state = _fit_state(model, _sample_frame(model)[0])
     view = model.build_view(state, Quality.FULL)
-    model.extract_surface(_GRID, 0, view)
+    surface = model.extract_surface(_GRID, 0, view)
+    surface.sample_colors(np.arange(1), surface.vertices[:1])
+    model.appearance.measure_gain(create_floor_view(), None)
     patches = list_view_patches(view.codes.to_dense(), int(view.quality))
     retraction = TileSamples(retracted_patches=patches)
     model.merge_delta(state, view, model.fit_delta(retraction, view).payload)
@@ -103,6 +114,21 @@ def load_finding_kernels() -> None:
     depth, color = np.ones((24, 32), np.float32), np.zeros((24, 32, 3), np.uint8)
     frame = SensorFrame(depth, color, np.zeros(3), np.eye(3), (32, 32, 15.5, 11.5), 6, depth)
     PersonDetector(_GRID, 0).add_frame(0.0, frame)
+
+
+def create_floor_view() -> TileView:
+    """Return a view of textured, verified floor below free cells, without sampling or training."""
+    cells, codes = (
+        np.full(TILE_CELLS, CELL_FREE, np.uint8),
+        np.zeros((ROW_COUNT, COLUMN_COUNT), "i1"),
+    )
+    cells[:, :, 0] = CELL_OCCUPIED
+    codes[FIRST_LEVEL_SITE + np.flatnonzero(cells == CELL_OCCUPIED), MASK] = FULL_MASK
+    site_codes = SiteCodes.from_dense(codes, cells.ravel())
+    blocks, verdicts = list_blocks(site_codes), unpack_values(b"").copy()
+    blocks["weights"], verdicts[:, :, 0] = 1, Verdict.FLAT
+    appearance = Appearance.from_blocks(1, blocks)
+    return TileView(Quality.FULL, site_codes, appearance, verification=pack_values(verdicts))
 
 
 def _sample_frame(model: SceneModel) -> tuple[SampleStore, AppearanceStore]:

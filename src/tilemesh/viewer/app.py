@@ -42,6 +42,7 @@ from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, open_listener
 from tilemesh.viewer.server import read_run_id
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.warm_up import load_page_kernels
 
 _MAX_PLAN_SLOT_COUNT: Final = 4
 """More would only wait for the GIL."""
@@ -138,14 +139,17 @@ def open_server(
         timeout_graceful_shutdown=1,
     )
     with open_listener(endpoint.host, endpoint.port) as listener:
-        tablet_map.warm_entrance_floor()
+        if clock is None:  # A live page also carries the order to land, so it serves at once.
+            tablet_map.warm_entrance_floor()
         sys.setswitchinterval(_SWITCH_INTERVAL_S)
         threading.Thread(target=_warm_caches, args=(tablet_map,), daemon=True).start()
         yield uvicorn.Server(config), listener
 
 
 def _warm_caches(tablet_map: TabletMap) -> None:
+    tablet_map.warm_entrance_floor()
     tablet_map.warm_caches()
+    load_page_kernels()
     gc.freeze()  # A full collection of the modules and kernels stops all requests for 0.2 s.
 
 

@@ -6,6 +6,7 @@ import signal
 import sys
 import threading
 from collections.abc import Sized
+from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, Final
 
@@ -16,7 +17,9 @@ _NICENESS: Final = 5
 """On a busy host, the radio loop takes precedence over routes and exports."""
 
 
-def _follow_parent(clock: LiveClock, connections: Sized) -> None:
+def _follow_parent(settings: Future[list[Any]], clock: LiveClock, connections: Sized) -> None:
+    if line := sys.stdin.readline():
+        settings.set_result(json.loads(line))
     for line in sys.stdin:
         if line.strip():
             t, _, storage_failure = line.strip().partition(" ")
@@ -34,20 +37,28 @@ def _follow_parent(clock: LiveClock, connections: Sized) -> None:
 def main() -> None:
     # The parent handles Ctrl-C. uvicorn would replace `SIG_IGN`, but leaves the mask alone.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
-    os.nice(_NICENESS)
-    directory, run_id, boot_id, host, port, token = json.loads(sys.stdin.readline())
-    clock = LiveClock()
+    settings, clock = Future[list[Any]](), LiveClock()
     signal.signal(signal.SIGCONT, lambda *_: clock.record_resume())
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGCONT})  # The supervisor blocks it.
     connections: set[Any] = set()
-    threading.Thread(target=_follow_parent, args=(clock, connections), daemon=True).start()
+    arguments = settings, clock, connections
+    threading.Thread(target=_follow_parent, args=arguments, daemon=True).start()
 
     # Imported after the thread has started, so that a parent's death ends a slow start too.
     from tilemesh.viewer.app import open_server
+    from tilemesh.viewer.warm_up import load_page_kernels
 
+    progress_descriptors = list(map(int, sys.argv[1:]))  # See `server_process.PreloadedServer`.
+    for descriptor in progress_descriptors:
+        load_page_kernels()
+        os.write(descriptor, b"\n")
+    directory, run_id, boot_id, host, port, token = settings.result()
+    os.nice(_NICENESS)
     try:
         endpoint = Endpoint(host, port, token)
         with open_server(Path(directory), endpoint, clock, run_id, boot_id) as (server, listener):
+            for descriptor in progress_descriptors:
+                os.close(descriptor)
             server.server_state.connections = connections
             server.run([listener])
     except ValueError as error:

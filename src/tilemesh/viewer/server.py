@@ -2,10 +2,8 @@
 
 import json
 import logging
-import os
 import sqlite3
 import subprocess
-import sys
 import threading
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
@@ -20,12 +18,12 @@ from tilemesh.runtime.options import TabletHook
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.endpoint import Endpoint
 from tilemesh.viewer.marker_exchange import exchange_writes, open_annotations
+from tilemesh.viewer.server_process import PreloadedServer, start_server_process
 
 _TICK_S: Final = 0.25
 _RESTART_DELAY_S: Final = 3.0
 _FINAL_MAP_DURATION_S: Final = 4.0
 """How long open pages have to load the final map. It must fit in a node's shutdown timeout."""
-_SERVER_COMMAND: Final = (sys.executable, "-P", "-m", "tilemesh.viewer.live_process")
 _logger = logging.getLogger(__name__)
 
 
@@ -48,7 +46,9 @@ class LiveViewer:
         get_storage_failure: Callable[[], str | None],
         operator_state: OperatorState | None,
         has_running_clock: bool,
+        preloaded_server: PreloadedServer | None,
     ) -> None:
+        self._first_process = preloaded_server.pop_process() if preloaded_server else None
         self._has_running_clock = has_running_clock
         self._operator_state = operator_state
         self._annotations = (
@@ -67,6 +67,8 @@ class LiveViewer:
         self._settings = [str(tablet_directory), run_id, boot_id, *astuple(endpoint)]
         self._thread = threading.Thread(target=self._supervise_server, name="viewer", daemon=True)
         self._thread.start()
+        if preloaded_server:
+            preloaded_server.wait_for_listener()
 
     def stop(self, has_mission_ended: bool = False) -> None:
         self._has_mission_ended = has_mission_ended
@@ -74,12 +76,9 @@ class LiveViewer:
         self._thread.join()
 
     def _supervise_server(self) -> None:
-        # A tile's matrices are small, so a BLAS thread pool slows its decoding several times.
-        environment = {"OPENBLAS_NUM_THREADS": "1", **os.environ}
         while True:
-            with subprocess.Popen(
-                _SERVER_COMMAND, stdin=subprocess.PIPE, bufsize=0, env=environment
-            ) as process:
+            first_process, self._first_process = self._first_process, None
+            with first_process or start_server_process() as process:
                 assert process.stdin is not None
                 with suppress(BrokenPipeError, subprocess.TimeoutExpired):
                     self._run_ticks(process.stdin)
@@ -132,10 +131,12 @@ def start_live_viewer(
     get_storage_failure: Callable[[], str | None] = lambda: None,
     operator_state: OperatorState | None = None,
     has_running_clock: bool = False,
+    preloaded_server: PreloadedServer | None = None,
 ) -> LiveViewer:
     """Serve the live map without blocking. The callbacks are called from a background thread.
 
-    `run_id` extends the mission id, and must be the same after a restart of the tablet.
+    `run_id` extends the mission id, and must be the same after a restart of the tablet. With a
+    `preloaded_server`, this returns only once the page accepts connections.
     """
     return LiveViewer(
         Path(tablet_directory),
@@ -147,6 +148,7 @@ def start_live_viewer(
         get_storage_failure,
         operator_state,
         has_running_clock,
+        preloaded_server,
     )
 
 
@@ -156,7 +158,10 @@ def read_run_id(tablet_directory: Path) -> str:
 
 
 def create_viewer_hook(
-    endpoint: Endpoint | Mapping[str, Endpoint], *, is_simulated: bool = False
+    endpoint: Endpoint | Mapping[str, Endpoint],
+    *,
+    is_simulated: bool = False,
+    preloaded_server: PreloadedServer | None = None,
 ) -> TabletHook:
     """Return the `RunOptions.tablet_hook` that serves the live page at `endpoint`.
 
@@ -183,6 +188,7 @@ def create_viewer_hook(
             tablet.get_storage_failure,
             tablet.operator_state,
             has_running_clock=True,
+            preloaded_server=preloaded_server,
         ).stop
 
     return start_viewer

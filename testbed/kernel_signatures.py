@@ -1,0 +1,178 @@
+"""Lists the kernels that a warm-up misses. Each check needs a process that has loaded none.
+
+python -m testbed.kernel_signatures {names | nodes RUN_DIRECTORY | page RUN_DIRECTORY}
+"""
+
+import ast
+import importlib
+import inspect
+import pkgutil
+import sys
+import traceback
+from contextlib import contextmanager
+from pathlib import Path
+from unittest import mock
+
+from numba.core.dispatcher import Dispatcher
+
+import tilemesh
+from testbed.findings import THERMAL_OVERRIDES
+from testbed.missions.incidents import SORTIE_OVERRIDES, list_sorties, load_incident
+from testbed.viewer.clients import create_client
+from tilemesh.runtime.node_kernels import load_node_kernels
+from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.runtime.software_transceiver import load_transceiver_kernels
+from tilemesh.viewer.warm_up import load_page_kernels
+from tilemesh.world.world import build_world
+
+_HARNESS_PACKAGES = "tilemesh.evaluation", "tilemesh.training", "tilemesh.world"
+_PLANNING_PACKAGES = ("tilemesh.exploration.resurvey",)
+"""`tilemesh sortie` calls their kernels, and no node does."""
+_OPTIONAL_PACKAGES = "tilemesh.mujoco_swarm", "tilemesh.cli"
+_SORTIE_S = 600
+_POINT = {"x": 6, "y": 6}
+_QUERIES = {
+    "/api/comparison": [{"since_sortie": 0}],
+    "/api/coordinates": [_POINT],
+    "/api/exports/map.{extension}": [
+        {"extension": extension}
+        for extension in ("ply", "glb", "las", "pdf", "zip", "geojson", "kml", "tif.zip")
+    ],
+    "/api/floors/{floor}/photos": [{"floor": 0, "tile": range(9)}],
+    "/api/floors/{floor}/plan": [{"floor": 0}, {"floor": 1}, {"floor": 0, "z": 1.5}],
+    "/api/measurement": [
+        {"first": (x, y, 0), "second": (y, x, 3), "floor": (0, 1)}
+        for x in range(0, 12, 2)
+        for y in range(0, 12, 2)
+    ],
+    "/api/picture": [{"position": (2, 2, 1.5), "look_at": (6, 6, 0), "width": 64, "height": 48}],
+    "/api/route": [
+        {"floor": floor, "x": x, "y": 6, "traveler": traveler, "width_m": width_m}
+        for floor in (0, 1)
+        for x in (2, 6, 10)
+        for traveler in ("person", "drone")
+        for width_m in (0.5, 1)
+    ],
+    "/api/surfaces": [{"tile": range(9)}],
+    "/api/textures": [{"tile": range(9)}],
+    "/api/tiles/{tile}": [{"tile": tile} for tile in range(9)],
+}
+"""The parameters of the routes that require any."""
+
+
+def create_scenario():
+    """It has people, drifting poses, a collapse, restarts, two tablets and two sorties."""
+    return load_incident(
+        *SORTIE_OVERRIDES,
+        *THERMAL_OVERRIDES,
+        "building.collapse=0",
+        "sensor.rate_hz=2",
+        "sensor.yaw_drift_deg_min=3",
+        "sensor.pose_drift_m=0.02",
+        "sensor.outliers=0.005",
+        "swarm.radio_time_s=110",
+        "site={origin=[48,2,80], heading_deg=30}",
+        duration_s=_SORTIE_S + 50,
+        tablets=[{"entrance": 1}],
+        sorties=list_sorties([_SORTIE_S], [1]),
+        faults=[
+            {"at_s": 30, "kind": "crash", "target": "scouts", "count": 1, "duration_s": 5},
+            {"at_s": 40, "kind": "crash", "target": "hottest_leader", "duration_s": 5},
+            {"at_s": 50, "kind": "crash", "target": "tablet", "duration_s": 5},
+            {"at_s": 300, "kind": "collapse"},
+        ],
+    )
+
+
+@contextmanager
+def record_new_signatures(is_relevant):
+    """Yield a list of the calls from Python that load or compile a kernel inside the block.
+
+    `is_relevant` gets the paths of the call's stack.
+    """
+    calls, compile_for_arguments = [], Dispatcher._compile_for_args
+
+    def record_call(kernel, *arguments):
+        stack = traceback.extract_stack()[:-1]
+        if is_relevant([frame.filename for frame in stack]):
+            types = ", ".join(str(kernel.typeof_pyval(argument))[:60] for argument in arguments)
+            calls.append(f"{stack[-1].filename}:{stack[-1].lineno}: {kernel.__name__}({types})")
+        return compile_for_arguments(kernel, *arguments)
+
+    with mock.patch.object(Dispatcher, "_compile_for_args", record_call):
+        yield calls
+
+
+def list_unloaded_kernels():
+    """Return each place where Python code names a kernel of which no signature is loaded."""
+    load_node_kernels(build_world(create_scenario()).create_mission_plan(b""))
+    load_transceiver_kernels()
+    load_page_kernels()
+    excluded = _HARNESS_PACKAGES + _PLANNING_PACKAGES + _OPTIONAL_PACKAGES
+    modules = [
+        importlib.import_module(module.name)
+        for module in pkgutil.walk_packages(tilemesh.__path__, "tilemesh.")
+        if not module.name.startswith(excluded)
+    ]
+    return [
+        f"{module.__file__}:{line_number}: {kernel.__name__}"
+        for module in modules
+        for kernel, line_number in _find_kernels(ast.parse(inspect.getsource(module)), vars(module))
+        if not kernel.signatures
+    ]
+
+
+def _find_kernels(node, namespace):
+    """Yield each kernel that `node` names outside the body of a kernel, with the line number."""
+    decorators = getattr(node, "decorator_list", ())
+    if not any(ast.unparse(decorator).startswith("compile_") for decorator in decorators):
+        if isinstance(value := _resolve_name(node, namespace), Dispatcher):
+            yield value, node.lineno
+        for child in ast.iter_child_nodes(node):
+            yield from _find_kernels(child, namespace)
+
+
+def _resolve_name(node, namespace):
+    if isinstance(node, ast.Attribute):
+        return getattr(_resolve_name(node.value, namespace), node.attr, None)
+    return namespace.get(node.id) if isinstance(node, ast.Name) else None
+
+
+def list_late_node_kernels(run_directory):
+    """Fly `create_scenario` in this process, and return the signatures that its nodes needed."""
+
+    def is_in_node(paths):
+        is_in = {
+            name: any(f"/tilemesh/{name}" in path for path in paths)
+            for name in ("nodes/", "world/", "runtime/sortie_preparation")
+        }
+        return is_in["nodes/"] and sum(is_in.values()) == 1
+
+    world = build_world(create_scenario())
+    load_node_kernels(world.create_mission_plan(b""))
+    with record_new_signatures(is_in_node) as calls:
+        run = simulate(world, run_directory)
+    assert run.valid, run.invalid_reasons
+    return calls
+
+
+def list_late_page_kernels(run_directory):
+    """Call every GET route of the page, and return the signatures that the answers needed."""
+    load_page_kernels()
+    with record_new_signatures(lambda _: True) as calls:
+        client = create_client(run_directory)
+        for path, methods in client.app.openapi()["paths"].items():
+            for query in _QUERIES.get(path, [{}]) if "get" in methods else ():
+                parameters = {k: list(v) if type(v) is range else v for k, v in query.items()}
+                response = client.get(path.format(**query), params=parameters)
+                assert response.status_code not in (400, 422, 500), (path, query, response.text)
+    return calls
+
+
+if __name__ == "__main__":
+    checks = {
+        "names": list_unloaded_kernels,
+        "nodes": list_late_node_kernels,
+        "page": list_late_page_kernels,
+    }
+    sys.exit("\n".join(checks[sys.argv[1]](*map(Path, sys.argv[2:]))) or 0)
