@@ -2,6 +2,7 @@
 
 import random
 import sqlite3
+from unittest import mock
 
 import pytest
 
@@ -144,3 +145,10 @@ def test_two_trees_converge_by_their_term_ends():
             target.add_segment(segment)
     assert first.list_logs() == second.list_logs() == [(current, 4, True), (superseded, 4, False)]
     assert first.list_committed_ends() == [LogPosition(3, 4), LogPosition(2, 4)]
+
+
+def test_segments_that_a_killed_writer_has_not_synced_are_synced_on_opening():
+    _, file = write_archive(create_log(1, 1))
+    with mock.patch.object(file, "sync") as sync:
+        assert open_archive(file, MISSION_ID).trees[0].end.index == 2
+    sync.assert_called_once()

@@ -73,6 +73,8 @@ class _ShardProgress:
     """Requests since the leader's last reply."""
     withheld_at: float = math.inf
     """Since when the shard has reported that it withholds its acknowledgements."""
+    is_blocked: bool = False
+    """The last request has confirmed less than is archived, for lack of a checkpoint record."""
 
 
 class Archiver:
@@ -206,7 +208,7 @@ class Archiver:
     def _is_due(self, now: float, shard: int) -> bool:
         plan, progress = self._context.plan, self._shards[shard]
         last_radio_end_s = plan.get_radio_end_s(plan.replica_ids[-1])
-        if self._is_final(shard) or now >= last_radio_end_s:
+        if (self._is_final(shard) and not progress.is_blocked) or now >= last_radio_end_s:
             return False
         if progress.request_id is not None:
             return now >= progress.retries.due_at
@@ -215,6 +217,7 @@ class Archiver:
             return True
         is_closed = now >= compute_closing_time(plan)
         polls_often = is_closed or is_behind or progress.source_id is not None
+        polls_often |= progress.is_blocked
         polls_often |= needs_tablet_copy(plan) and now - progress.extended_at < _QUERY_INTERVAL_S
         interval_s = _SHORT_QUERY_INTERVAL_S if polls_often else _QUERY_INTERVAL_S
         return now - progress.requested_at >= interval_s
@@ -229,12 +232,22 @@ class Archiver:
         context, progress = self._context, self._shards[shard]
         if progress.request_id is None:
             progress.request_id = context.platform.random.getrandbits(12)
-        end = committed_end = progress.end
-        if self._archive:
-            committed_end = self._archive.trees[shard].find_committed_end(end)
-        can_store = self._failure is None
+        end, committed_end, replayable_end = progress.end, LOG_START, LOG_START
+        try:
+            if self._archive:
+                committed_end = self._archive.trees[shard].find_committed_end(end)
+                replayable_end = self._history.find_replayable_end(shard, committed_end)
+        except sqlite3.Error as error:
+            self._record_failure(error)
+        progress.is_blocked = replayable_end != committed_end
         request = ArchiveRequest(
-            shard, progress.request_id, end, committed_end, has_priority, can_store
+            shard,
+            progress.request_id,
+            end,
+            committed_end,
+            has_priority,
+            self._failure is None,
+            replayable_end if progress.is_blocked else None,
         )
         target = self._choose_target(shard)
         context.send_message(now, target, request, TrafficClass.CONTROL, key=("archive", shard))

@@ -9,7 +9,7 @@ a recovery has superseded. Nothing is stored about the progress: after a restart
 import math
 import sqlite3
 from contextlib import suppress
-from itertools import islice
+from itertools import chain, islice
 from typing import Final
 
 from tilemesh.network.requests import RequestTimers, RetrySchedule
@@ -30,6 +30,7 @@ from tilemesh.replication.checkpoint.records import (
     Origin,
     OriginList,
     OriginQuery,
+    TileCheckpoint,
 )
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.wire import RestoreReply
@@ -139,8 +140,15 @@ class Reconciler:
                 self._queue_missing_deltas(origin := self._built_origins[-1])
                 self._origins[origin.tile] = self._built_origins.pop()
                 self._unknown_tiles.pop(origin.tile, None)
-        if has_spare_air_time or now >= compute_half_time(self._context.plan):
+        urgent_tiles = list(chain.from_iterable(self._history.blocking_tiles.values()))
+        self._checkpoint.urgent_tiles = urgent_tiles
+        with suppress(sqlite3.Error):
+            for tile in urgent_tiles:
+                self._checkpoint.request_tiles([tile])
+        may_copy = has_spare_air_time or now >= compute_half_time(self._context.plan)
+        if may_copy:
             self._copier.poll(now)
+        if may_copy or urgent_tiles:
             self._checkpoint.poll(now)  # The next sortie needs it, however many logs come first.
         if not self._copier.is_copying and self._compared_change_count < self._copier.change_count:
             self._compared_change_count = self._copier.change_count
@@ -167,6 +175,8 @@ class Reconciler:
         own = self._history.rebuild_tile(tile, sortie).checkpoint
         if own.origin == origin:
             self._checkpoint.add_tile(own)
+        elif not origin.version:
+            self._checkpoint.add_tile(TileCheckpoint(origin))
         self._checkpoint.request_tiles([tile])
         self._queue_missing_deltas(origin)
 

@@ -50,6 +50,8 @@ class ArchiveRequest(Message, frozen=True, tag=180):
     has_priority: bool
     can_store: bool = True
     """False while the sender's file fails, so that no acknowledgement waits for it."""
+    replayable_end: LogPosition | None = None
+    """Set if the sender lacks the checkpoint record of a later entry up to `committed_end`."""
 
 
 class ArchiveReply(Message, frozen=True, tag=181):

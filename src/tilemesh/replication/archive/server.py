@@ -28,7 +28,7 @@ from tilemesh.replication.storage.shard_log import ShardLog
 
 _SEGMENT_BYTES: Final = 1500
 """A segment takes no further entry once it has this size."""
-_TABLET_BYTES: Final = 100
+_TABLET_BYTES: Final = 200
 
 
 class ArchiveServer:
@@ -36,6 +36,8 @@ class ArchiveServer:
         self._context, self._log, self._group = context, log, group
         self._archived_ends: dict[int, LogPosition] = {}
         """By tablet, what it has synced and knows to be committed. A lost disk lowers that."""
+        self._replayable_ends: dict[int, LogPosition] = {}
+        """By tablet, the part of that for which it also has the tiles' checkpoint records."""
         self._failing_ids: set[int] = set()
         """The tablets that cannot write their archives."""
 
@@ -53,8 +55,8 @@ class ArchiveServer:
         return backlog_bytes < compute_backlog_limit(self._context.plan, now)
 
     def has_entry(self, index: int) -> bool:
-        """Return whether a tablet has synced this log up to `index`."""
-        return any(index <= end_index for end_index in self._get_archived_indices().values())
+        """Return whether a tablet can replay this log up to `index` from its disk alone."""
+        return index <= self._find_replayable_index()
 
     def list_connected_tablets(self) -> list[int]:
         """Return the tablets that have a route and can write their archives."""
@@ -69,6 +71,7 @@ class ArchiveServer:
         """A replica without a leader also sends uncommitted entries: readers may have seen some."""
         log, group, previous = self._log, self._group, self._find_common_position(request)
         self._archived_ends[tablet_id] = request.committed_end
+        self._replayable_ends[tablet_id] = request.replayable_end or request.committed_end
         self._failing_ids.discard(tablet_id)
         if not request.can_store:
             self._failing_ids.add(tablet_id)
@@ -93,10 +96,12 @@ class ArchiveServer:
             reply = replace(reply, is_leader=False)  # Until then, the tablet asks others too.
         self._send_reply(tablet_id, request, reply)
 
-    def _get_archived_indices(self) -> dict[int, int]:
-        """By tablet. An end counts as 0 if a recovery has superseded its entry."""
-        ends = self._archived_ends.items()
-        return {tablet_id: end.index if self._has_position(end) else 0 for tablet_id, end in ends}
+    def _get_index(self, end: LogPosition) -> int:
+        """An end counts as 0 if a recovery has superseded its entry."""
+        return end.index if self._has_position(end) else 0
+
+    def _find_replayable_index(self) -> int:
+        return max(map(self._get_index, self._replayable_ends.values()), default=0)
 
     def _has_position(self, position: LogPosition) -> bool:
         log = self._log
@@ -104,9 +109,9 @@ class ArchiveServer:
 
     def _find_archived_index(self) -> int:
         """Prefer the tablets in contact. If none is, the backlog grows until the writes stop."""
-        indices = self._get_archived_indices()
-        connected = sorted((indices.get(n, 0) for n in self.list_connected_tablets()), reverse=True)
-        return min(connected[:COPY_COUNT], default=max(indices.values(), default=0))
+        ends = (self._archived_ends.get(n, LOG_START) for n in self.list_connected_tablets())
+        indices = sorted(map(self._get_index, ends), reverse=True)
+        return min([*indices[:COPY_COUNT], self._find_replayable_index()])
 
     def _find_common_position(self, request: ArchiveRequest) -> LogPosition | None:
         """Return None if the tablet is ahead. After a recovery, it gets the whole log again."""

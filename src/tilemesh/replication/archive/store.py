@@ -30,6 +30,8 @@ class Archive:
         self.segments: list[Segment] = []
         self.size_bytes = self._checksum = 0
         self._measure_file()
+        if self.size_bytes:
+            self._file.sync()  # Its writer may have been killed between a write and its sync.
         for frame in self._frames.scan_frames():
             if frame.change.table == _RECORD_NAME and frame.change.record:
                 self._index_segment(_DECODER.decode(frame.change.record))

@@ -5,7 +5,7 @@ that did not fit on its flash. It stores log entries meanwhile, but applies none
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Final
 
 from tilemesh.model.field.tile_state import TileState
@@ -41,6 +41,8 @@ class CheckpointCopy:
         )
         self.missing_tiles: dict[int, None] = {}
         """The first is being fetched."""
+        self.urgent_tiles: Sequence[int] = ()
+        """On a tablet, those of `missing_tiles` that acknowledgements wait for."""
         self._buffer = bytearray()
         self._retries = RetrySchedule(RequestTimers(mesh, _MIN_TIMEOUT_S))
         self._peer: int | None = None
@@ -94,7 +96,7 @@ class CheckpointCopy:
             case ChunkRequest():
                 chunk = self.file.read_chunk(message)
                 self._charge_operations(_READ_OPERATIONS_PER_BYTE * chunk.record_bytes)
-                has_priority = source in self._plan.replica_ids
+                has_priority = message.has_priority or source in self._plan.replica_ids
                 traffic_class = TrafficClass.CATCH_UP if has_priority else TrafficClass.BACKLOG
                 self._send_message(now, source, chunk, traffic_class)
             case Chunk():
@@ -105,7 +107,11 @@ class CheckpointCopy:
             if self._peer is None or self._retries.attempt_count:
                 self._peer = self.choose_peer(self._miss_count)
                 self._miss_count += 1
-            request = ChunkRequest(next(iter(self.missing_tiles)), len(self._buffer))
+            urgent_tiles = dict.fromkeys(t for t in self.urgent_tiles if t in self.missing_tiles)
+            if not self._buffer:
+                self.missing_tiles = urgent_tiles | self.missing_tiles
+            tile = next(iter(self.missing_tiles))
+            request = ChunkRequest(tile, len(self._buffer), bool(urgent_tiles))
             self._send_message(now, self._peer, request, TrafficClass.CONTROL)
             self._retries.record_attempt(now, self._peer)
 

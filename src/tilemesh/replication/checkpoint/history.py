@@ -17,7 +17,7 @@ from tilemesh.protocol.hardware import FileOpener
 from tilemesh.protocol.messages import DeltaId, Restored, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch
-from tilemesh.replication.archive.messages import LogPosition, Segment
+from tilemesh.replication.archive.messages import LOG_START, LogPosition, Segment
 from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.records import Origin, Prefix, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
@@ -61,6 +61,10 @@ class SiteHistory:
         self._archives: dict[int, Archive] = {}
         self._logs: dict[int, dict[int, list[_TileLog]]] = {}
         """By earlier sortie and tile, the committed logs, the latest first."""
+        self._replayable_tiles: set[int] = set()
+        """Those whose records of the present sortie are known to be intact and synced."""
+        self.blocking_tiles: dict[int, list[int]] = {}
+        """By shard, the tiles whose missing records keep its archived entries unconfirmed."""
 
     def open_archive(self, sortie: int) -> Archive:
         """Return the one object that may write the sortie's file."""
@@ -80,6 +84,23 @@ class SiteHistory:
         archive.add_segment(segment)
         self._logs.pop(sortie, None)
         return True
+
+    def find_replayable_end(self, shard: int, end: LogPosition) -> LogPosition:
+        """Return the last position up to `end` to which this disk replays the present log."""
+        sortie = self._plan.sortie.number
+        if not sortie:
+            return end
+        entries = self.open_archive(sortie).trees[shard].list_entries(end)
+        tiles = [e.command.tile if e.command else None for e in entries]
+        new_tiles = [t for t in dict.fromkeys(tiles) if t is not None]
+        new_tiles = [t for t in new_tiles if t not in self._replayable_tiles]
+        file = self.open_checkpoint(sortie)
+        if intact_tiles := set(filter(file.read_record, new_tiles)):
+            file.sync()
+            self._replayable_tiles |= intact_tiles
+        self.blocking_tiles[shard] = missing = [t for t in new_tiles if t not in intact_tiles]
+        index = tiles.index(missing[0]) if missing else end.index
+        return LogPosition(entries[index - 1].term, index) if index else LOG_START
 
     def rebuild_tile(self, tile: int, next_sortie: int) -> RebuiltTile:
         """Continue from the latest sortie before `next_sortie` whose start this tablet knows."""

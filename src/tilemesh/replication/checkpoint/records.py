@@ -76,6 +76,8 @@ class OriginList(Message, frozen=True, tag=183):
 class ChunkRequest(Message, frozen=True, tag=184):
     tile: Unsigned
     offset: Unsigned
+    has_priority: bool = False
+    """Deltas or their acknowledgements wait for the record."""
 
 
 class Chunk(Message, frozen=True, tag=185):
