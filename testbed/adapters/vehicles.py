@@ -1,4 +1,4 @@
-"""Simulated autopilots whose drones are exactly at their targets."""
+"""Simulated autopilots whose drones are exactly at their targets, within a speed limit."""
 
 import math
 import random
@@ -16,6 +16,7 @@ from tilemesh.mujoco_swarm.autopilot import Autopilot, Estimate
 from tilemesh.protocol.mission import NavigationSpec
 
 FRAME = FrameConfig((1.0, 1.0, 0.0), 30.0)
+MAX_SPEED_M_S = 3.0
 
 
 class Wire:
@@ -41,7 +42,14 @@ class IdealDrone:
 
     def __init__(self, sender, is_px4, battery_s=math.inf, setpoint_timeout_s=1.0):
         self.estimate = Estimate(np.zeros(3), np.zeros(3), 0.0, 0.0, 0.0)
+        self.ground_down_m = 0.0
         self.autopilot = Autopilot(sender, is_px4, self.estimate, battery_s, setpoint_timeout_s)
+
+    def reset_estimate(self, step):
+        """The coordinates jump, and the drone stays where it is."""
+        self.estimate = self.estimate._replace(position=self.estimate.position + step)
+        self.ground_down_m += step[2]
+        self.autopilot.record_reset(step)
 
     def advance(self, now, interval_s, messages):
         for message in messages:
@@ -49,7 +57,10 @@ class IdealDrone:
         position, yaw_rad = self.estimate.position, self.estimate.yaw_rad
         if target := self.autopilot.update_target(now, self.estimate):
             position, yaw_rad = target.position + interval_s * target.velocity, target.yaw_rad
-            position[2] = min(position[2], 0.0)
+            position[2] = min(position[2], self.ground_down_m)
+            step, max_step_m = position - self.estimate.position, MAX_SPEED_M_S * interval_s
+            if (step_m := np.linalg.norm(step)) > max_step_m:
+                position = self.estimate.position + step * max_step_m / step_m
         velocity = (position - self.estimate.position) / interval_s
         self.estimate = self.estimate._replace(
             position=position, velocity=velocity, yaw_rad=yaw_rad

@@ -64,8 +64,8 @@ class SensorConfig(Section, frozen=True):
     domain_id: Annotated[int, Meta(ge=0, le=232)] = 0
     interface: str = "127.0.0.1"
     is_reliable: bool = False
-    """Requests lost fragments again. Off by default, since it matches no best-effort publisher; set
-    it if large images arrive rarely. See journal/runtime/decisions/adapters.md."""
+    """Requests lost fragments of images again. Off by default, since it matches no best-effort
+    publisher; set it if large images arrive rarely. See journal/runtime/decisions/adapters.md."""
     timeout_s: Timeout = 3.0
     """Without a frame for this long, the drone lands."""
 

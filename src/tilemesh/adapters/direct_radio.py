@@ -6,19 +6,24 @@ UDP has no signal strength, so the straight distance stands in for it. Only the 
 depends on that. The frames are authenticated, and the position is not.
 """
 
+import fcntl
 import logging
 import math
 import random
 import select
 import socket
 import struct
+import termios
 import threading
+import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
 from typing import Final
 
 from tilemesh.adapters.config import RadioConfig
 from tilemesh.adapters.errors import DeviceError
+from tilemesh.network.link.frames import get_sender
+from tilemesh.network.transceiver.headers import ID_LIMIT
 from tilemesh.protocol.devices import Clock
 from tilemesh.protocol.frame_radio import BROADCAST, ReceivedFrame, SendResult, Transmission
 from tilemesh.protocol.geometry import Vector
@@ -34,6 +39,11 @@ from tilemesh.scenario.schema import RadioSection
 _POSITION: Final = struct.Struct(">fff")
 _MAX_DATAGRAM_BYTES: Final = 2048
 _SILENCE_WARNING_S: Final = 15.0
+_PRESENCE_TIMEOUT_S: Final = 5.0
+"""An IP address that was heard this recently needs no address resolution."""
+_SEND_BUFFER_BYTES: Final = 4 << 20
+"""The system lowers it to `net.core.wmem_max`."""
+_INTEGER: Final = struct.Struct("i")
 _logger = logging.getLogger(__name__)
 
 
@@ -67,6 +77,10 @@ class DatagramLink:
         self._address_book = AddressBook(addresses)
         stack.callback(self._address_book.close)
         self.send_error: OSError | None = None
+        self._heard_at: dict[str, float] = {}
+        """By IP address."""
+        self._sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _SEND_BUFFER_BYTES)
+        self._buffer_bytes = self._sockets[0].getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF)
 
     def tune_radio(self, channel: int, overhears: bool) -> None:
         pass
@@ -82,12 +96,24 @@ class DatagramLink:
         if transmission.recipients == BROADCAST and self._broadcast_address:
             addresses = [self._broadcast_address]
         datagram = _POSITION.pack(*self._get_position()) + transmission.frame
+        random.shuffle(addresses)  # The silent ones share their half of the buffer.
         for address in filter(None, addresses):
             try:
-                self._sockets[0].sendto(datagram, address)
+                if self._has_room(address):
+                    self._sockets[0].sendto(datagram, address)
             except OSError as error:
                 self.send_error = error
         return SendResult.SENT
+
+    def _has_room(self, address: Address) -> bool:
+        """A datagram for an absent host stays in the send buffer until ARP gives up; see arp(7).
+
+        Half of the buffer is therefore reserved for the hosts that have been heard.
+        """
+        silence_s = time.monotonic() - self._heard_at.get(address[0], -math.inf)
+        if silence_s < _PRESENCE_TIMEOUT_S or address == self._broadcast_address:
+            return True
+        return _measure_queue_bytes(self._sockets[0]) < self._buffer_bytes // 2
 
     def receive_frame(self, timeout_s: float) -> ReceivedFrame | None:
         """It may return None early, for a datagram that is no frame for this node."""
@@ -96,11 +122,16 @@ class DatagramLink:
                 datagram, source = ready_socket.recvfrom(_MAX_DATAGRAM_BYTES)
             except OSError:  # udp(7): `recv` may report the network error of an earlier datagram.
                 continue
-            is_own = source[1] == self.address[1]  # A broadcast returns, and each node has a port.
-            if len(datagram) > _POSITION.size and not is_own and random.random() >= self._loss:
+            frame = datagram[_POSITION.size :]
+            is_shared = ready_socket is not self._sockets[0]
+            if len(frame) < 2 or (is_shared and get_sender(frame) == self._node_id):
+                continue  # A broadcast returns to its sender.
+            if source[0] in self._heard_at or len(self._heard_at) < ID_LIMIT:
+                self._heard_at[source[0]] = time.monotonic()
+            if random.random() >= self._loss:
                 distance_m = math.dist(_POSITION.unpack_from(datagram), self._get_position())
                 if distance_m <= self._range_m:
-                    self._record_address(frame := datagram[_POSITION.size :], source)
+                    self._record_address(frame, source)
                     return ReceivedFrame(frame, distance_m)
         return None
 
@@ -117,6 +148,11 @@ class DatagramLink:
         beacon = decode_beacon(plan, frame) if plan else None
         if plan and beacon and first_id <= beacon.sender < plan.id_limit:
             self._joined_addresses[beacon.sender] = source
+
+
+def _measure_queue_bytes(udp_socket: socket.socket) -> int:
+    """Return the used part of the send buffer. SIOCOUTQ of udp(7) equals TIOCOUTQ."""
+    return int(_INTEGER.unpack(fcntl.ioctl(udp_socket, termios.TIOCOUTQ, bytes(_INTEGER.size)))[0])
 
 
 def _bind_socket(address: Address, is_shared: bool) -> socket.socket:

@@ -1,7 +1,7 @@
 """The MAVLink side of a simulated autopilot. It does no I/O, and knows no physics.
 
-It imitates the rules that PX4 and ArduCopter document for a companion computer, and refuses what
-they refuse. All vectors are north, east and down.
+It imitates the rules of PX4 and ArduCopter for a companion computer, and refuses what they
+refuse. All vectors are north, east and down.
 """
 
 import math
@@ -23,6 +23,8 @@ _LANDED_DELAY_S: Final = 0.5
 _DISARM_DELAY_S: Final = 2.0
 _CRASH_TILT_RAD: Final = math.radians(75)
 _MAX_ARMING_TILT_RAD: Final = math.radians(30)
+_FS_GCS_LAND: Final = 5
+_MIN_STATION_TIMEOUT_S: Final = 5.0
 _POSITION_AND_YAW_BITS: Final = 0b100_0000_0111
 
 
@@ -50,7 +52,10 @@ class Autopilot:
         battery_s: float,
         setpoint_timeout_s: float = 1.0,
     ) -> None:
-        """`sender` is a pymavlink `MAVLink`. Without setpoints for that timeout, PX4 lands."""
+        """`sender` is a pymavlink `MAVLink`. Without setpoints for that timeout, PX4 lands.
+
+        ArduCopter hovers, until its ground station failsafe acts after at least that timeout.
+        """
         self._sender, self._is_px4, self._estimate = sender, is_px4, estimate
         self._control_mode = _PX4_OFFBOARD if is_px4 else _COPTER_GUIDED
         self._land_mode = _PX4_LAND if is_px4 else _COPTER_LAND
@@ -58,6 +63,12 @@ class Autopilot:
         self.is_armed = self.is_airborne = self.has_crashed = False
         self.max_setpoint_gap_s = 0.0
         """In the control mode, in the air."""
+        self.parameters = {} if is_px4 else {"SYSID_MYGCS": 255, "FS_GCS_ENABLE": _FS_GCS_LAND}
+        self.home_down_m = float(estimate.position[2])
+        """It is locked, as after MAV_CMD_DO_SET_HOME, so arming does not move it."""
+        self._station_at: float | None = None
+        """The last heartbeat from SYSID_MYGCS."""
+        self._reset_count = 0
         self._battery_s, self._flown_s = battery_s, 0.0
         self._setpoint_timeout_s = setpoint_timeout_s
         self._target: Target | None = None
@@ -73,12 +84,29 @@ class Autopilot:
         return self.is_airborne and self.mode == self._control_mode
 
     def handle_message(self, message: Any) -> None:
+        station_id = self.parameters.get("SYSID_MYGCS", self.parameters.get("MAV_GCS_SYSID"))
+        if message.get_type() == "HEARTBEAT" and message.get_srcSystem() == station_id:
+            self._station_at = self._now
         if getattr(message, "target_system", None) != self._sender.srcSystem:
             return
         if message.get_type() == "SET_POSITION_TARGET_LOCAL_NED":
             self._handle_setpoint(message)
         elif message.get_type() == "COMMAND_LONG":
             self._sender.command_ack_send(message.command, self._execute_command(message))
+        elif message.get_type() == "PARAM_REQUEST_READ" and message.param_id in self.parameters:
+            name, kind = message.param_id, mavlink.MAV_PARAM_TYPE_INT16
+            self._sender.param_value_send(name.encode(), self.parameters[name], kind, 2, 0xFFFF)
+
+    def record_reset(self, step: NDArray[np.float64]) -> None:
+        """The estimate has jumped. Only the current target follows, and no later setpoint."""
+        self._reset_count, self._ground_down_m = (
+            self._reset_count + 1,
+            self._ground_down_m + step[2],
+        )
+        if self._target is not None:
+            self._target = self._target._replace(position=self._target.position + step)
+        if self._take_off_down_m is not None:
+            self._take_off_down_m += step[2]
 
     def update_target(self, now: float, estimate: Estimate) -> Target | None:
         """Send the messages that are due, and return what to track. None stops the motors."""
@@ -89,7 +117,7 @@ class Autopilot:
         if self.is_armed and self.mode != self._land_mode:
             self.is_airborne |= estimate.position[2] < self._ground_down_m - _LIFT_OFF_M
             is_lost = self.mode == _PX4_OFFBOARD and not self._has_setpoints()
-            if is_lost or self._flown_s > self._battery_s:
+            if is_lost or self._has_lost_station() or self._flown_s > self._battery_s:
                 self.select_mode(self._land_mode)
         if self.mode == self._land_mode:
             self._detect_landing()
@@ -106,6 +134,11 @@ class Autopilot:
 
     def _has_setpoints(self) -> bool:
         return self._now < self._setpoint_at + self._setpoint_timeout_s
+
+    def _has_lost_station(self) -> bool:
+        if self._station_at is None or self.parameters["FS_GCS_ENABLE"] != _FS_GCS_LAND:
+            return False
+        return self._now - self._station_at > max(_MIN_STATION_TIMEOUT_S, self._setpoint_timeout_s)
 
     def _measure_tilt(self) -> float:
         return math.acos(math.cos(self._estimate.roll_rad) * math.cos(self._estimate.pitch_rad))
@@ -145,9 +178,13 @@ class Autopilot:
             self.is_armed = message.param1 == 1 if is_accepted else self.is_armed
         elif command == mavlink.MAV_CMD_NAV_TAKEOFF and not self._is_px4:
             is_accepted = self.is_armed and self.mode == _COPTER_GUIDED and not self.is_airborne
+            down_m = self.home_down_m - message.param7
+            is_accepted &= bool(down_m < self._estimate.position[2])
             if is_accepted and self._take_off_down_m is None:
-                self._take_off_down_m = self._ground_down_m - message.param7
+                self._take_off_down_m = down_m
                 self._target = Target(self._estimate.position, self._estimate.yaw_rad)
+        elif command == mavlink.MAV_CMD_DO_SET_HOME and message.param1 == 1:
+            self.home_down_m = float(self._estimate.position[2])
         elif command == mavlink.MAV_CMD_NAV_LAND:
             self.select_mode(self._land_mode)
         else:
@@ -212,9 +249,16 @@ class Autopilot:
             sender.local_position_ned_send(time_ms, *estimate.position, *estimate.velocity)
         elif message_id == mavlink.MAVLINK_MSG_ID_ATTITUDE:
             sender.attitude_send(time_ms, *estimate[2:], 0, 0, 0)
+        elif message_id == mavlink.MAVLINK_MSG_ID_ODOMETRY and self._is_px4:
+            frames = mavlink.MAV_FRAME_LOCAL_NED, mavlink.MAV_FRAME_BODY_FRD
+            unknown = [math.nan] * 4, *[math.nan] * 6, *[[math.nan] * 21] * 2
+            count = self._reset_count % 256
+            sender.odometry_send(time_ms * 1000, *frames, *estimate.position, *unknown, count)
         elif message_id == mavlink.MAVLINK_MSG_ID_EXTENDED_SYS_STATE:
             state = mavlink.MAV_LANDED_STATE_ON_GROUND + self.is_airborne
             sender.extended_sys_state_send(mavlink.MAV_VTOL_STATE_UNDEFINED, state)
         elif message_id == mavlink.MAVLINK_MSG_ID_BATTERY_STATUS and self._battery_s < math.inf:
             percent = math.ceil(100 * max(0.0, 1 - self._flown_s / self._battery_s))
-            sender.battery_status_send(0, 0, 0, 0x7FFF, [0xFFFF] * 10, -1, -1, -1, percent)
+            # PX4 also reports a power module to which no battery is connected.
+            for index, value in enumerate((percent, -1) if self._is_px4 else (percent,)):
+                sender.battery_status_send(index, 0, 0, 0x7FFF, [0xFFFF] * 10, -1, -1, -1, value)

@@ -7,11 +7,13 @@ import contextlib
 import hashlib
 import logging
 import math
+import os
 import socket
 import sys
 import threading
 import time
 from contextlib import ExitStack
+from functools import partial
 from typing import Any, Final
 
 from pymavlink import mavutil
@@ -52,7 +54,10 @@ def _lock_connection(config: FlightConfig) -> socket.socket:
 
 
 class _Connection:
-    """A broken connection loses all messages, so it counts as a silent autopilot."""
+    """A broken connection loses all messages, so it counts as a silent autopilot.
+
+    No call blocks: what the system has no room for is lost.
+    """
 
     def __init__(self, config: FlightConfig) -> None:
         self._lock_socket = _lock_connection(config)
@@ -68,6 +73,8 @@ class _Connection:
         self._read_bytes, self._write_bytes = self._port.recv, self._port.write
         if config.connection.startswith("tcp"):  # pymavlink would print its end at every call.
             self._read_bytes, self._write_bytes = self._port.port.recv, self._port.port.send
+        elif self._is_stream:  # pyserial would wait for room, although its port does not block.
+            self._write_bytes = partial(os.write, self._port.fd)
         self.protocol = mavlink.MAVLink(
             self, config.system_id, mavlink.MAV_COMP_ID_ONBOARD_COMPUTER
         )
@@ -159,14 +166,11 @@ class MavlinkFlight:
         guidance, polled_at, is_reported = self._guidance, time.monotonic(), False
         while not self._has_closed():
             time.sleep(max(0.0, polled_at + SETPOINT_INTERVAL_S - time.monotonic()))
-            messages, now = self._connection.read_messages(), time.monotonic()
-            with self._lock:
-                for message in messages:
-                    guidance.handle_message(message)
-                self._idle_s += SETPOINT_INTERVAL_S
-                if self._idle_s > _NODE_TIMEOUT_S and guidance.vehicle.is_airborne:
-                    guidance.record_failure(f"the node has hung for {_NODE_TIMEOUT_S:g} s")
-                guidance.poll(now - polled_at)
+            now = time.monotonic()
+            try:
+                self._run_cycle(now - polled_at)
+            except Exception as error:  # Without this thread, the pose would freeze unnoticed.
+                self.record_failure(f"flight: the adapter raised {error!r}")
             polled_at = now
             if guidance.failure and not is_reported:
                 is_reported = True
@@ -175,6 +179,16 @@ class MavlinkFlight:
                 _logger.error(
                     "%s. The drone %s; restart its node to fly again.", guidance.failure, action
                 )
+
+    def _run_cycle(self, interval_s: float) -> None:
+        guidance, messages = self._guidance, self._connection.read_messages()
+        with self._lock:
+            for message in messages:
+                guidance.handle_message(message)
+            self._idle_s += SETPOINT_INTERVAL_S
+            if self._idle_s > _NODE_TIMEOUT_S and guidance.vehicle.is_airborne:
+                guidance.record_failure(f"the node has hung for {_NODE_TIMEOUT_S:g} s")
+            guidance.poll(interval_s)
 
     def _start_closing(self) -> None:
         self.land()

@@ -5,6 +5,7 @@
 - MAVLink may lose any message, so each command is repeated until the autopilot's state shows it.
 - A landing is completed before the next take-off, so a mode that this class has not asked for is
   the operator's, or that of the autopilot's failsafe. It then sends no command again.
+- Neither autopilot moves the setpoints when its estimator resets the position, so this class does.
 - After a failure it lands, and never takes off again.
 """
 
@@ -13,10 +14,12 @@ from enum import Enum, auto
 from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 from pymavlink.dialects.v20 import common as mavlink
 
 from tilemesh.adapters.config import FlightConfig
 from tilemesh.adapters.local_frame import LocalFrame
+from tilemesh.adapters.mavlink.failsafe import StationFailsafe
 from tilemesh.adapters.mavlink.setpoints import Setpoint
 from tilemesh.adapters.mavlink.vehicle import POSE_MESSAGES, Vehicle
 from tilemesh.protocol.geometry import Vector
@@ -30,6 +33,7 @@ _RATES_HZ: Final = {
     mavlink.MAVLINK_MSG_ID_ATTITUDE: 30,
     mavlink.MAVLINK_MSG_ID_EXTENDED_SYS_STATE: 5,
     mavlink.MAVLINK_MSG_ID_ESTIMATOR_STATUS: 5,
+    mavlink.MAVLINK_MSG_ID_ODOMETRY: 5,
     mavlink.MAVLINK_MSG_ID_BATTERY_STATUS: 1,
 }
 _RATE_REQUEST_INTERVAL_S: Final = 5.0
@@ -39,6 +43,8 @@ _STATE_TIMEOUT_S: Final = 3.0
 _TAKE_OFF_TIMEOUT_S: Final = 20.0
 _MIN_TAKE_OFF_HEIGHT_M: Final = 0.4
 _HEIGHT_TOLERANCE_M: Final = 0.15
+_RESET_HOLD_S: Final = 1.0
+"""For this long after a reset, a waypoint may stem from a frame with the earlier coordinates."""
 _MAX_STEP_S: Final = 0.2
 """A longer interval between two polls is a stall of this process, not a silence of the device."""
 
@@ -62,6 +68,8 @@ class Guidance:
         self.failure: str | None = None
         self._sender, self._config, self._frame = sender, config, frame
         self._navigation = navigation
+        self._failsafe = StationFailsafe(sender, config.system_id, self.vehicle.parameters)
+        self._held_until = 0.0
         self._waypoint: tuple[Vector, float] | None = None
         self._setpoint = self._create_setpoint()
         self._ground_z_m, self._climb_target, self._has_armed = 0.0, frame.origin, False
@@ -87,13 +95,13 @@ class Guidance:
         return FlightState(phase, vehicle.yaw_rad, remaining_s, self.stage is Stage.RELEASED)
 
     def set_waypoint(self, position: Vector, yaw_rad: float) -> None:
-        if self.failure is None:
+        if self.failure is None and self._now >= self._held_until:
             if self._waypoint is None:
                 self._climb_target = np.array(position, np.float64)
             self._waypoint = position, yaw_rad
 
     def land(self) -> None:
-        self._waypoint = None
+        self._waypoint, self._held_until = None, 0.0
         if self.stage in (Stage.TAKING_OFF, Stage.FLYING):
             self._enter_stage(Stage.LANDING)
 
@@ -121,7 +129,13 @@ class Guidance:
                 return text
             if vehicle.modes is None:
                 return f"flight: {config.connection} is no multicopter with PX4 or ArduPilot"
+        if self.stage is None and self._needs_station_failsafe():
+            problem = self._failsafe.describe_problem()
+            return problem and f"flight: the autopilot on {config.connection} {problem}"
         return None
+
+    def _needs_station_failsafe(self) -> bool:
+        return self.vehicle.modes is not None and not self.vehicle.modes.has_setpoint_failsafe
 
     def poll(self, interval_s: float) -> None:
         """Call this every `SETPOINT_INTERVAL_S`, after passing on the new messages."""
@@ -129,6 +143,8 @@ class Guidance:
         self._now += interval_s
         self._flown_s += interval_s * self.vehicle.is_airborne
         self._send_periodic_messages()
+        if (step := self.vehicle.pop_reset_step()) is not None:
+            self._handle_reset(step)
         silence = self.describe_silence()
         if self.stage is None and silence is None:
             self._select_first_stage()
@@ -142,6 +158,18 @@ class Guidance:
             self._follow_waypoint(interval_s)
         elif self.stage is Stage.LANDING:
             self._descend()
+
+    def _handle_reset(self, step: NDArray[np.float64]) -> None:
+        """A take-off continues to the same point in the building. In flight, the drone hovers."""
+        self._setpoint = self._create_setpoint()
+        self._climb_target, self._ground_z_m = self._climb_target + step, self._ground_z_m + step[2]
+        if self._waypoint is None:
+            return
+        position, yaw_rad = self._waypoint[0] + step, self._waypoint[1]
+        if self.stage is Stage.FLYING:
+            position, yaw_rad = self.vehicle.position, self.vehicle.yaw_rad
+            self._held_until = self._now + _RESET_HOLD_S
+        self._waypoint = tuple(position.tolist()), yaw_rad
 
     def _select_first_stage(self) -> None:
         """After a restart in the air, the drone hovers until its node has a waypoint."""
@@ -185,7 +213,10 @@ class Guidance:
             )
         elif not vehicle.is_armed:
             self._send_setpoint()
-            if vehicle.is_in_control_mode:
+            home_at = vehicle.accepted_at.get(mavlink.MAV_CMD_DO_SET_HOME, -math.inf)
+            if modes.needs_take_off_command and home_at < self._stage_at:
+                self._repeat_command(mavlink.MAV_CMD_DO_SET_HOME, 1)  # 1: the current position.
+            elif vehicle.is_in_control_mode:
                 self._repeat_command(mavlink.MAV_CMD_COMPONENT_ARM_DISARM, 1)
             else:
                 flag = mavlink.MAV_MODE_FLAG_CUSTOM_MODE_ENABLED
@@ -250,6 +281,8 @@ class Guidance:
             self._heartbeat_at = self._now + 1
             kinds = mavlink.MAV_TYPE_ONBOARD_CONTROLLER, mavlink.MAV_AUTOPILOT_INVALID
             self._sender.heartbeat_send(*kinds, 0, 0, mavlink.MAV_STATE_ACTIVE)
+            if self._needs_station_failsafe():
+                self._failsafe.send_messages()
         if self._now >= self._request_at and self.vehicle.modes:
             self._request_at = self._now + (_RATE_REQUEST_INTERVAL_S if self.stage else 1)
             for message_id, rate_hz in _RATES_HZ.items():

@@ -13,11 +13,22 @@ class Modes(NamedTuple):
     """Selects that mode, as the second parameter of MAV_CMD_DO_SET_MODE."""
     landing_mode: int
     needs_take_off_command: bool
-    """On the ground, it ignores setpoints."""
+    """On the ground, it ignores setpoints. That command's altitude is above its home."""
+    has_setpoint_failsafe: bool
+    """It can land when the setpoints end."""
 
 
-PX4_MODES: Final = Modes("Offboard", 6 << 16, 6, 4 << 16 | 6 << 24, needs_take_off_command=False)
-ARDUCOPTER_MODES: Final = Modes("Guided", 4, 4, 9, needs_take_off_command=True)
+PX4_MODES: Final = Modes(
+    "Offboard",
+    6 << 16,
+    6,
+    4 << 16 | 6 << 24,
+    needs_take_off_command=False,
+    has_setpoint_failsafe=True,
+)
+ARDUCOPTER_MODES: Final = Modes(
+    "Guided", 4, 4, 9, needs_take_off_command=True, has_setpoint_failsafe=False
+)
 MODES_BY_AUTOPILOT: Final = {
     mavlink.MAV_AUTOPILOT_PX4: PX4_MODES,
     mavlink.MAV_AUTOPILOT_ARDUPILOTMEGA: ARDUCOPTER_MODES,

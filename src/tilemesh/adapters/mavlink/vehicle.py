@@ -4,6 +4,7 @@ import math
 from typing import Any, Final
 
 import numpy as np
+from numpy.typing import NDArray
 from pymavlink.dialects.v20 import common as mavlink
 
 from tilemesh.adapters.local_frame import LocalFrame
@@ -17,6 +18,9 @@ _PREDICTED_FLAGS: Final = (
     mavlink.ESTIMATOR_PRED_POS_HORIZ_REL | mavlink.ESTIMATOR_PRED_POS_HORIZ_ABS
 )
 """Optical flow gives a position only above the ground."""
+_MIN_RESET_M: Final = 0.2
+_MAX_ACCELERATION_M_S2: Final = 10.0
+"""With `_MIN_RESET_M`, bounds how far a flown step differs from the reported velocities."""
 
 
 class Vehicle:
@@ -32,7 +36,13 @@ class Vehicle:
         self.custom_mode, self.is_armed, self._is_on_ground = 0, False, True
         self.position, self.yaw_rad = frame.origin, 0.0
         self.has_valid_estimate, self.has_restarted = True, False
-        self.battery_fraction, self.battery_s = 1.0, math.inf
+        self.parameters: dict[str, float] = {}
+        self._batteries: dict[int, tuple[float, float]] = {}
+        """By id, the charge and the remaining seconds."""
+        self._motion: tuple[int, NDArray[np.float64]] | None = None
+        """The time in milliseconds and the velocity at `position`."""
+        self._reset_step: NDArray[np.float64] | None = None
+        self._reset_count: int | None = None
         self.last_warning = self.last_result = ""
         self._boot_times_ms: dict[str, int] = {}
 
@@ -43,6 +53,19 @@ class Vehicle:
     @property
     def is_in_control_mode(self) -> bool:
         return self.modes is not None and self.custom_mode == self.modes.control_mode
+
+    @property
+    def battery_fraction(self) -> float:
+        return min((fraction for fraction, _ in self._batteries.values()), default=1.0)
+
+    @property
+    def battery_s(self) -> float:
+        return min((seconds for _, seconds in self._batteries.values()), default=math.inf)
+
+    def pop_reset_step(self) -> NDArray[np.float64] | None:
+        """Return how far resets of the estimator have moved `position`; None without a reset."""
+        step, self._reset_step = self._reset_step, None
+        return step
 
     def handle_message(self, now: float, message: Any) -> None:
         kind = message.get_type()
@@ -65,8 +88,14 @@ class Vehicle:
             self.has_valid_estimate = bool(message.flags & flags)
         elif kind == "BATTERY_STATUS":  # -1 and 0 mean that the autopilot has no estimate.
             percent = message.battery_remaining
-            self.battery_fraction = percent / 100 if percent >= 0 else 1.0
-            self.battery_s = getattr(message, "time_remaining", 0) or math.inf
+            remaining_s = getattr(message, "time_remaining", 0) or math.inf
+            self._batteries[message.id] = percent / 100 if percent >= 0 else 1.0, remaining_s
+        elif kind == "ODOMETRY":  # Only PX4 sends it.
+            if self._reset_count not in (None, message.reset_counter):
+                self._record_reset(np.zeros(3))
+            self._reset_count = message.reset_counter
+        elif kind == "PARAM_VALUE":
+            self.parameters[message.param_id] = message.param_value
         elif kind == "STATUSTEXT" and message.severity <= mavlink.MAV_SEVERITY_WARNING:
             self.last_warning = repr(message.text)
         elif kind == "COMMAND_ACK" and message.command != mavlink.MAV_CMD_SET_MESSAGE_INTERVAL:
@@ -85,4 +114,25 @@ class Vehicle:
         if kind == "ATTITUDE":
             self.received_at[kind], self.yaw_rad = now, self._frame.convert_yaw(message.yaw)
         elif self.has_valid_estimate:
-            self.received_at[kind], self.position = now, self._frame.convert_from_ned(values)
+            self.received_at[kind] = now
+            velocity = self._frame.from_ned @ (message.vx, message.vy, message.vz)
+            self._move_position(
+                message.time_boot_ms, self._frame.convert_from_ned(values), velocity
+            )
+
+    def _move_position(
+        self, time_ms: int, position: NDArray[np.float64], velocity: NDArray[np.float64]
+    ) -> None:
+        """A step that the velocity at neither of its ends explains is a reset."""
+        if self._motion is not None:
+            interval_s = (time_ms - self._motion[0]) / 1000
+            errors = (
+                position - self.position - v * interval_s for v in (self._motion[1], velocity)
+            )
+            error = min(errors, key=lambda item: math.hypot(*item))
+            if math.hypot(*error) > _MIN_RESET_M + _MAX_ACCELERATION_M_S2 * interval_s**2 / 2:
+                self._record_reset(error)
+        self.position, self._motion = position, (time_ms, np.nan_to_num(velocity))
+
+    def _record_reset(self, step: NDArray[np.float64]) -> None:
+        self._reset_step = step if self._reset_step is None else self._reset_step + step

@@ -41,8 +41,10 @@ class RosSensor:
             self._topics["thermal_topic"] = config.thermal_topic, IMAGE, COLOR_COUNT
             self._topics["thermal_info_topic"] = config.thermal_info_topic, CAMERA_INFO, 1
         self._subscriptions = {
-            key: self._participant.subscribe(*topic, config.is_reliable)
-            for key, topic in self._topics.items()
+            key: self._participant.subscribe(
+                topic, kind, count, config.is_reliable and kind == IMAGE
+            )
+            for key, (topic, kind, count) in self._topics.items()
         }
         self._due_at = self._read_at = self._depth_at = clock.get_time()
         self._problem: str | None = None
