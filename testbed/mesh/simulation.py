@@ -137,7 +137,8 @@ class MeshTestbed:
         self.now = 0.0
         self._path = path
         self._positions = {n: item for n, item in enumerate(positions) if n not in flying_ids}
-        self._node_ids = range(self.plan.drone_count + 1)
+        self._positions |= zip(self.plan.tablet_ids, self.plan.tablet_positions, strict=False)
+        self._node_ids = self.plan.node_ids
         penalties_m = float(self.radio.slab_penalty_m), float(self.radio.shadowing_m)
         site = site or (FLOOR_HEIGHT_M * np.arange(1, 100), *penalties_m, seed)
         self.links = Links(self.radio, site, self._get_positions)

@@ -33,6 +33,8 @@ _REPEAT_COUNT: Final = 3
 _MAX_CHANGE_COUNT: Final = 8
 _ANNOUNCEMENT_PERIOD: Final = 3
 """One beacon in this many repeats an unchanged announcement."""
+_ANNOUNCEMENT_FRACTION: Final = 0.6
+"""Of a beacon's space, which several announcements may take together."""
 _EARLY_SHARE: Final = 0.25
 """Share of the interval after which a change may be advertised."""
 _EARLY_BURST_COUNT: Final = 6
@@ -78,10 +80,14 @@ class Advertiser:
         self._counter = platform.random.getrandbits(8)
         self._message_count = self._withdrawal_beacon_count = self._requested_channels = 0
         self._request_count = _REPEAT_COUNT
+        self._is_numbered = False
         self._priority_count = 0
         self._early_credit = float(_EARLY_BURST_COUNT)
         self._synchronized_at = now
         self._sent_at = -math.inf
+        space = _ANNOUNCEMENT_FRACTION * (context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES)
+        announcement_bytes = beacons.ANNOUNCEMENT_OVERHEAD_BYTES + beacons.MAX_ANNOUNCEMENT_BYTES
+        self._max_announcement_count = max(1, int(space / announcement_bytes))
         self._all_channels = (1 << context.channel_count) - 1
         # A drone that starts at the entrance may be starting with all the others.
         is_crowded = (
@@ -141,6 +147,7 @@ class Advertiser:
         # A restarted node has an old timestamp until it hears the answer, whose rate is limited.
         if flags & beacons.REQUESTS_ROUTES and self.is_relay:
             self._requested_channels |= 1 << context.get_channel(sender)
+            self.announcements.repeat_announcements()
             self._schedule_early_beacon()
         if not self.replay_filter.record_timestamp(now, sender, is_message, timestamp):
             context.counters["replayed_frames"] += 1
@@ -170,7 +177,9 @@ class Advertiser:
         return [entry.node_id for entry in overdue]
 
     def encode_unicast_beacon(self, now: float) -> bytes:
-        beacon = self._create_beacon(self.announcements.pop_announcement())
+        beacon = self._create_beacon(
+            self.announcements.pop_announcements(True, self._max_announcement_count)
+        )
         body = beacons.encode_beacon(now, self._add_tables(beacon, 0))
         return bytes((self._get_flags(beacon), self._counter & 0xFF)) + body
 
@@ -191,8 +200,10 @@ class Advertiser:
         destinations = self._neighbours.destinations
         for request in beacon.requests if context.is_router(context.node_id) else ():
             destinations.requests.add_request(now, request)
+        if flags & beacons.IS_UNNUMBERED:
+            counter = self._vector.get_newest_sequence(sender, counter)
         self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
-        if beacon.announcement and self.announcements.add_announcement(beacon.announcement):
+        if sum(map(self.announcements.add_announcement, beacon.announcements)):
             self.announce_change()
         if context.is_router(context.node_id):
             own = PositionRecord(sender, now, bool(flags & beacons.IS_LANDED), beacon.position)
@@ -201,13 +212,14 @@ class Advertiser:
                     self.directory.add_record(record)
             if self._request_count > -_REPEAT_COUNT:
                 self._resume_numbering(beacon)
+        self._is_numbered |= bool(flags & beacons.IS_RELAY)
 
     def _list_channels(self, node_ids: Iterable[int]) -> int:
         """Return the mask of the channels on which `node_ids` listen."""
         return sum({1 << self._context.get_channel(node_id) for node_id in node_ids})
 
-    def _create_beacon(self, announcement: beacons.Announcement | None) -> Beacon:
-        beacon = Beacon(beacons.encode_position(self._position, self._plan), [], b"", announcement)
+    def _create_beacon(self, announcements: list[beacons.Announcement]) -> Beacon:
+        beacon = Beacon(beacons.encode_position(self._position, self._plan), [], b"", announcements)
         space = self._measure_space(beacon) - beacons.ROUTE_BYTES
         delays_s = beacons.trim_delays(self.path_delays.list_delays_s(), space)
         return beacon._replace(path_delays_s=delays_s)
@@ -215,6 +227,7 @@ class Advertiser:
     def _get_flags(self, beacon: Beacon) -> int:
         flags = self.is_relay * beacons.IS_RELAY | self.is_landed * beacons.IS_LANDED
         flags |= bool(beacon.path_delays_s) * beacons.HAS_DELAYS
+        flags |= (not self._is_numbered) * beacons.IS_UNNUMBERED
         return flags | self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
 
     def _compute_table_period(self, factor: float) -> int:
@@ -230,10 +243,11 @@ class Advertiser:
             self._queue_frame(now, flags, 0, b"", 1 << context.get_channel(recipient))
 
     def _resume_numbering(self, beacon: Beacon) -> None:
-        """Get ahead of the sequence number that other nodes remember from an earlier boot."""
+        """Continue from the sequence number that other nodes remember from an earlier boot."""
+        max_advance = beacons.MAX_SEQUENCE_ADVANCE if self._is_numbered else math.inf
         for destination, sequence, _ in beacons.decode_routes(beacon.routes):
             advance = sequence - self._counter & beacons.SEQUENCE_MASK
-            if destination == self._context.node_id and advance < beacons.MAX_SEQUENCE_ADVANCE:
+            if destination == self._context.node_id and advance < max_advance:
                 self._counter += advance
 
     def _schedule_early_beacon(self) -> None:
@@ -247,7 +261,10 @@ class Advertiser:
         context = self._context
         self._counter += 1
         is_due = self._requested_channels or self._counter % _ANNOUNCEMENT_PERIOD == 0
-        beacon = self._create_beacon(self.announcements.pop_beacon_field(bool(is_due)))
+        announcements = self.announcements.pop_beacon_field(
+            bool(is_due), self._max_announcement_count
+        )
+        beacon = self._create_beacon(announcements)
         flags = self._get_flags(beacon) | (self._request_count > 0) * beacons.REQUESTS_ROUTES
         if self.is_relay:
             max_count = len(self._plan.tablet_ids) + _MAX_CHANGE_COUNT
@@ -258,9 +275,8 @@ class Advertiser:
             _CHANGING_TABLE_PERIOD_FACTOR if is_changing else _STABLE_TABLE_PERIOD_FACTOR
         )
         turn = range(self._counter % period, context.channel_count, period)
-        channels = sum(1 << channel for channel in turn) | self._requested_channels
         heard_channels = self._list_channels((*self._neighbours.entries, *self._plan.scout_ids[:1]))
-        channels &= heard_channels
+        channels = sum(1 << channel for channel in turn) & heard_channels | self._requested_channels
         if channels:
             body = beacons.encode_beacon(
                 now, self._add_tables(beacon, 1 / min(period, context.channel_count))
@@ -271,7 +287,8 @@ class Advertiser:
         is_near_tablet = heard_channels >> TABLET_CHANNEL & 1 or self._request_count > 0
         skipped = channels | (not is_near_tablet and context.channel_count > 1) << TABLET_CHANNEL
         self._queue_frame(now, flags, self._counter, body, self._all_channels & ~skipped)
-        self._request_count -= 1
+        # A tablet has its own channel, on which relays send only while they hear it or it asks.
+        self._request_count -= self._is_numbered or context.node_id not in self._plan.tablet_ids
         self._withdrawal_beacon_count -= 1
         self._priority_count -= 1
         self._early_credit = min(_EARLY_BURST_COUNT, self._early_credit + _EARLY_RATE)
@@ -287,8 +304,8 @@ class Advertiser:
         """Return the bytes that `beacon` leaves for records and routes."""
         space = self._context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES
         space -= len(beacon.path_delays_s)
-        if beacon.announcement:
-            space -= beacons.ANNOUNCEMENT_OVERHEAD_BYTES + len(beacon.announcement.payload)
+        for announcement in beacon.announcements:
+            space -= beacons.ANNOUNCEMENT_OVERHEAD_BYTES + len(announcement.payload)
         return space
 
     def _add_tables(self, beacon: Beacon, channel_share: float) -> Beacon:

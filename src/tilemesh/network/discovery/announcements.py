@@ -1,7 +1,8 @@
 """Each tablet's announcement: a few bytes that the beacons flood to every node.
 
-The higher version wins. A tablet stores none, so it overtakes any announcement of an earlier boot
-that it hears, as an OSPF router does with its own link states (RFC 2328, section 13.4).
+The higher version wins, and then the greater payload. A tablet stores none, so it overtakes any
+announcement of an earlier boot that it hears, as an OSPF router does with its own link states
+(RFC 2328, section 13.4). A node that hears an outdated one repeats its own copy.
 
 The *shared value* takes the same field of a beacon. It has no owner: the greatest one wins.
 """
@@ -28,10 +29,6 @@ class AnnouncementTable:
         """`_shared_count` beacons carry it in a row, and then every second one."""
         self._is_due = False
 
-    @property
-    def has_changes(self) -> bool:
-        return bool(self._repeat_counts)
-
     def get_memory_bytes(self) -> int:
         return _ENTRY_BYTES * len(self._announcements)
 
@@ -55,15 +52,21 @@ class AnnouncementTable:
             return self.raise_shared_value(received.payload)
         known = self._announcements.get(received.tablet_index)
         advance = received.version - known.version & ANNOUNCEMENT_VERSION_MASK if known else 1
-        if received == known or advance > ANNOUNCEMENT_VERSION_MASK // 2:
+        if received == known:
+            return False
+        if known and (advance > ANNOUNCEMENT_VERSION_MASK // 2 if advance else received < known):
+            self._repeat_counts[received.tablet_index] = _REPEAT_COUNT
             return False
         if received.tablet_index == self._own_index:
             if known:
                 self._store_successor(received, known.payload)
             return known is not None
-        if advance:
-            self._store_announcement(received)
-        return advance > 0
+        self._store_announcement(received)
+        return True
+
+    def repeat_announcements(self) -> None:
+        """Advertise all as if they were new, for a neighbour that has restarted."""
+        self._repeat_counts = dict.fromkeys(self._announcements, _REPEAT_COUNT)
 
     def raise_shared_value(self, value: bytes) -> bool:
         """Return whether `value` is greater than the known one."""
@@ -71,20 +74,26 @@ class AnnouncementTable:
             self.shared_value, self._shared_count = value, _REPEAT_COUNT
         return is_greater
 
-    def pop_beacon_field(self, is_due: bool) -> Announcement | None:
+    def pop_beacon_field(self, is_due: bool, max_count: int) -> list[Announcement]:
         """An announcement that `is_due`, or has changed, may wait for the shared value."""
-        self._is_due |= is_due or self.has_changes
+        self._is_due |= is_due
         if self.shared_value and self._shared_count > 0:
             self._shared_count -= 1
-            return Announcement(_SHARED_INDEX, 0, self.shared_value)
+            shared = Announcement(_SHARED_INDEX, 0, self.shared_value)
+            return [shared, *self.pop_announcements(False, max_count - 1)]
         is_due, self._is_due, self._shared_count = self._is_due, False, 1
-        return self.pop_announcement() if is_due else None
+        return self.pop_announcements(is_due, max_count)
 
-    def pop_announcement(self) -> Announcement | None:
-        """Return the one for the next beacon: a new version, or else each in turn."""
-        index = next(iter(self._repeat_counts or self._announcements), None)
-        if index is None:
-            return None
+    def pop_announcements(self, is_due: bool, max_count: int) -> list[Announcement]:
+        """Return the new versions, after the least recently advertised one if that `is_due`."""
+        indices = [
+            index
+            for rank, index in enumerate(self._announcements)
+            if index in self._repeat_counts or (is_due and rank == 0)
+        ]
+        return [self._pop_announcement(index) for index in indices[:max_count]]
+
+    def _pop_announcement(self, index: int) -> Announcement:
         if (remaining_count := self._repeat_counts.pop(index, 0) - 1) > 0:
             self._repeat_counts[index] = remaining_count
         announcement = self._announcements[index] = self._announcements.pop(index)

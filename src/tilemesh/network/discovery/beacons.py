@@ -2,11 +2,11 @@
 
     broadcast = hello prefix, flags, counter, timestamp, (payload | beacon), tag
     timestamp = 32 bits of the sender's logical clock; see `replay_filter`
-    beacon    = position, counts, [delays], [announcement], request*, record*, route word*
+    beacon    = position, counts, [delays], announcement*, request*, record*, route word*
     counts    = has_announcement bit, 2-bit route coverage, 2-bit request count, 3-bit record count
     delays    = if a flag says so, per tablet: has_next bit, 7-bit square root of the path delay
     request   = node id, age in seconds
-    announcement = 4-bit tablet index, 4-bit length, 16-bit version, payload
+    announcement = 4-bit tablet index, 4-bit length, has_next bit, 15-bit version, payload
     position  = three signed 16-bit offsets from the entrance
     record    = node id, is_landed bit and 7-bit age, position
     route word = 2-bit step to the next destination id, 6-bit sequence number, 8-bit cost
@@ -40,7 +40,7 @@ MAX_REQUEST_COUNT: Final = 3
 REQUEST_BYTES: Final = 3
 MAX_ANNOUNCEMENT_BYTES: Final = 15
 ANNOUNCEMENT_OVERHEAD_BYTES: Final = 3
-ANNOUNCEMENT_VERSION_MASK: Final = 0xFFFF
+ANNOUNCEMENT_VERSION_MASK: Final = 0x7FFF
 BROADCAST_OVERHEAD_BYTES: Final = 8 + frames.TAG_BYTES
 BEACON_OVERHEAD_BYTES: Final = BROADCAST_OVERHEAD_BYTES + POSITION_BYTES + 1
 
@@ -51,6 +51,8 @@ REQUESTS_ROUTES: Final = 0x08
 IS_SEARCH_BLOCKED: Final = 0x10
 IS_TIMESTAMP: Final = 0x20
 """With `IS_MESSAGE`: there is no payload to deliver."""
+IS_UNNUMBERED: Final = 0x20
+"""Without `IS_MESSAGE`: the sender has yet to hear a relay, so its counter is arbitrary."""
 HAS_DELAYS: Final = 0x80
 
 _HEADER: Final = struct.Struct(">HBBI")
@@ -60,6 +62,7 @@ _RECORD: Final = struct.Struct(f">HB{POSITION_BYTES}s")
 _ANNOUNCEMENT: Final = struct.Struct(">BH")
 _REQUEST: Final = struct.Struct(">HB")
 _HAS_ANNOUNCEMENT: Final = 0x80
+_HAS_NEXT_ANNOUNCEMENT: Final = 0x8000
 _COVERAGE_SHIFT: Final = 5
 _REQUEST_COUNT_SHIFT: Final = 3
 _AGE_UNIT_S: Final = 2.0
@@ -107,7 +110,7 @@ class Beacon(NamedTuple):
     position: bytes
     records: list[PositionRecord]
     routes: bytes
-    announcement: Announcement | None = None
+    announcements: Sequence[Announcement] = ()
     requests: Sequence[RouteRequest] = ()
     coverage: RouteCoverage = RouteCoverage.CHANGES
     path_delays_s: Sequence[float] = ()
@@ -147,11 +150,11 @@ def verify_broadcast(key: bytes, sender: int, frame: bytes) -> tuple[int, int, i
 
 
 def encode_beacon(now: float, beacon: Beacon) -> bytes:
-    counts = _HAS_ANNOUNCEMENT * bool(beacon.announcement) | len(beacon.records)
+    counts = _HAS_ANNOUNCEMENT * bool(beacon.announcements) | len(beacon.records)
     counts |= beacon.coverage << _COVERAGE_SHIFT | len(beacon.requests) << _REQUEST_COUNT_SHIFT
     parts = [beacon.position, bytes((counts,)), _encode_delays(beacon.path_delays_s)]
-    if beacon.announcement:
-        tablet_index, version, payload = beacon.announcement
+    for count, (tablet_index, version, payload) in enumerate(beacon.announcements, 1):
+        version |= _HAS_NEXT_ANNOUNCEMENT * (count < len(beacon.announcements))
         parts += _ANNOUNCEMENT.pack(tablet_index << 4 | len(payload), version), payload
     for node_id, requested_at in beacon.requests:
         parts.append(_REQUEST.pack(node_id, min(0xFF, math.floor(now - requested_at) + 1)))
@@ -162,16 +165,19 @@ def encode_beacon(now: float, beacon: Beacon) -> bytes:
 
 
 def decode_beacon(now: float, flags: int, body: bytes) -> Beacon:
-    start, announcement = POSITION_BYTES + 1, None
+    start, announcements = POSITION_BYTES + 1, []
     counts = int.from_bytes(body[POSITION_BYTES:start])
     delays_s = _decode_delays(body[start:]) if flags & HAS_DELAYS else ()
     start += len(delays_s)
-    if counts & _HAS_ANNOUNCEMENT:
+    has_announcement = counts & _HAS_ANNOUNCEMENT
+    while has_announcement:
         header = body[start : start + _ANNOUNCEMENT.size].ljust(_ANNOUNCEMENT.size)
         packed, version = _ANNOUNCEMENT.unpack(header)
         payload_start = start + _ANNOUNCEMENT.size
         start = payload_start + (packed & 0xF)
-        announcement = Announcement(packed >> 4, version, body[payload_start:start])
+        has_announcement = version & _HAS_NEXT_ANNOUNCEMENT
+        version &= ANNOUNCEMENT_VERSION_MASK
+        announcements.append(Announcement(packed >> 4, version, body[payload_start:start]))
     middle = start + REQUEST_BYTES * (counts >> _REQUEST_COUNT_SHIFT & MAX_REQUEST_COUNT)
     end = middle + RECORD_BYTES * (counts & MAX_RECORD_COUNT)
     coverage = RouteCoverage(min(counts >> _COVERAGE_SHIFT & 3, RouteCoverage.ALL))
@@ -186,7 +192,7 @@ def decode_beacon(now: float, flags: int, body: bytes) -> Beacon:
         for node_id, age_s in _REQUEST.iter_unpack(body[start:middle])
     ]
     position = body[:POSITION_BYTES]
-    return Beacon(position, records, body[end:], announcement, requests, coverage, delays_s)
+    return Beacon(position, records, body[end:], announcements, requests, coverage, delays_s)
 
 
 def trim_delays(delays_s: Sequence[float], space: int) -> Sequence[float]:

@@ -122,6 +122,12 @@ class DistanceVector:
         row = self._find_row(destination)
         return -np.inf if row is None else float(self._routes["advanced_at"][row])
 
+    def get_newest_sequence(self, destination: int, default: int) -> int:
+        row = self._find_row(destination)
+        if row is None or self._routes["advanced_at"][row] == -np.inf:
+            return default
+        return int(self._routes["newest_sequence"][row])
+
     def get_loss_time(self, destination: int) -> float:
         """Return since when a near `destination` has had no route; -inf if it has, or is far."""
         row = self._find_row(destination)
