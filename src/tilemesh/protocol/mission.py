@@ -91,6 +91,7 @@ class Sortie(msgspec.Struct, frozen=True):
     first_epoch: int = 0
     """It follows the epochs that earlier sorties may have used, whether or not they did."""
     checkpoint_digest: int = 0
+    """The CRC-32 of `manifest`. In a plan of version 5, that of the checkpoint's origins."""
     has_map: bool = False
     """Whether any tablet has surface, against which the drones correct their placement.
 
@@ -107,6 +108,8 @@ class Sortie(msgspec.Struct, frozen=True):
     """The lowest and the highest corner of the box to which the sortie is limited."""
     earlier_numbers: tuple[int, ...] = ()
     """Of the earlier sorties that have logs."""
+    manifest: bytes = b""
+    """What its checkpoint includes; see `replication.checkpoint.manifest`."""
 
     @property
     def launch_s(self) -> float:
@@ -184,6 +187,8 @@ class MissionPlan(msgspec.Struct, frozen=True, kw_only=True):
     sortie: Sortie = Sortie()
     joined: tuple[JoinedSortie, ...] = ()
     """Those that had launched when the node got its plan. Their ids follow the tablets'."""
+    earlier_plans: tuple["MissionPlan", ...] = ()
+    """Of the earlier sorties with logs, whose archives the tablets keep."""
 
     def get_host(self, node_id: int) -> int:
         """Return a number that is equal for nodes that one computer's failure takes together."""
@@ -353,17 +358,23 @@ def add_joined_sorties(plans: Sequence[MissionPlan]) -> list[MissionPlan]:
     """Return those of a site's `plans` that have logs, each with the sorties that join it."""
     hosts = [plan for plan in plans if plan.sortie.has_logs]
     next_starts_s = *(host.sortie.start_s for host in hosts[1:]), math.inf
-    return [
-        msgspec.structs.replace(
-            host,
-            joined=tuple(
-                _create_joined_sortie(host, plan)
-                for plan in plans
-                if plan.sortie.number > host.sortie.number and plan.sortie.launch_s < next_start_s
-            ),
+    results = list[MissionPlan]()
+    for host, next_start_s in zip(hosts, next_starts_s, strict=True):
+        joined = tuple(
+            _create_joined_sortie(host, plan)
+            for plan in plans
+            if plan.sortie.number > host.sortie.number and plan.sortie.launch_s < next_start_s
         )
-        for host, next_start_s in zip(hosts, next_starts_s, strict=True)
-    ]
+        earlier_plans = list_earlier_plans(results[-1]) if results else ()
+        results.append(msgspec.structs.replace(host, joined=joined, earlier_plans=earlier_plans))
+    return results
+
+
+def list_earlier_plans(previous: MissionPlan) -> tuple[MissionPlan, ...]:
+    """Return the `earlier_plans` of the sortie whose logs follow those of `previous`."""
+    sortie = msgspec.structs.replace(previous.sortie, briefing=Briefing())
+    plan = msgspec.structs.replace(previous, sortie=sortie, joined=(), earlier_plans=())
+    return *previous.earlier_plans, plan
 
 
 def _create_joined_sortie(host: MissionPlan, plan: MissionPlan) -> JoinedSortie:

@@ -275,9 +275,9 @@ def get_redo_path(database_path: Path) -> Path:
     return Path(f"{database_path}.redo")
 
 
-def open_node_file(database_path: Path, name: str) -> FlashFile:
+def open_node_file(database_path: Path, name: str, use_fsync: bool = False) -> FlashFile:
     """Like `SqliteDisk.open_file`, for a node that is not running."""
-    return FlashFile(database_path.with_suffix(f".{name}"), use_fsync=False)
+    return FlashFile(database_path.with_suffix(f".{name}"), use_fsync)
 
 
 def list_node_files(database_path: Path) -> list[Path]:

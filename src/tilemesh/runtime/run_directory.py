@@ -6,6 +6,7 @@ incomplete last line, so they are safe during a run and after a crash.
 
 import glob
 import sqlite3
+import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from itertools import count, takewhile
@@ -47,7 +48,7 @@ _RUN_ENTRIES: Final = (
     "sorties",
 )
 
-_PLAN_FORMAT_VERSION: Final = 5
+_PLAN_FORMAT_VERSION: Final = 6
 
 _T = TypeVar("_T")
 
@@ -89,8 +90,9 @@ class RunDirectory:
         path = self._get_plan_path(plan.sortie.number)
         path.parent.mkdir(exist_ok=True)
         path.touch(mode=0o600)  # It holds the mission key.
+        plan = msgspec.structs.replace(plan, earlier_plans=())
         document = {"format_version": _PLAN_FORMAT_VERSION, **msgspec.to_builtins(plan)}
-        del document["joined"]  # Those sorties have plans of their own.
+        del document["joined"], document["earlier_plans"]  # Those sorties have their own files.
         write_json(path, document)
 
     def _get_plan_path(self, sortie: int) -> Path:
@@ -151,8 +153,7 @@ class RunDirectory:
                 "elsewhere, and copy the planned one to this host again"
             )
         paths = takewhile(Path.exists, map(self._get_plan_path, count(1)))
-        later_plans = [read_versioned_json(p, MissionPlan, _PLAN_FORMAT_VERSION) for p in paths]
-        return join_plans([plan, *later_plans])
+        return join_plans([plan, *map(_read_later_plan, paths)])
 
     def read_current_plan(self) -> MissionPlan:
         """Return the plan that nodes fly now: that of the last logs, with the joined sorties."""
@@ -208,9 +209,19 @@ class RunDirectory:
         return list({record.boot: record for record in self.read_telemetry(name)}.values())
 
 
+def _read_later_plan(path: Path) -> MissionPlan:
+    plan = read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION)
+    if plan.sortie.manifest and zlib.crc32(plan.sortie.manifest) != plan.sortie.checkpoint_digest:
+        raise ScenarioError(
+            f"{path} is damaged: its manifest does not match its checkpoint_digest. Copy it again "
+            "from another tablet, or from the sortie's directory"
+        )
+    return plan
+
+
 def _upgrade_plan(path: Path) -> dict[str, Any]:
     document = read_json(path, dict[str, Any])
-    if document.get("format_version") in (3, 4):
+    if document.get("format_version") in (3, 4, 5):
         return document
     document |= {"has_floor_shards": False}
     if document.get("format_version") == 2:

@@ -172,6 +172,8 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     closing_s: float
     radio_end_s: float
     failure: str | None
+    missing_sorties: list[int] = []
+    missing_tiles: list[int] = []
 
 
 class SwarmStatus(msgspec.Struct, frozen=True):

@@ -24,7 +24,7 @@ _FIELDS: Final = struct.Struct("<IIBI")
 """The file id, the count of earlier deletions, the flags and the size of the change."""
 HEADER_BYTES: Final = _PREFIX.size + _FIELDS.size
 _FIRST_FLAG: Final = 1
-_LAST_FLAG: Final = 2
+LAST_FLAG: Final = 2
 
 
 class Change(msgspec.Struct, frozen=True, array_like=True):
@@ -93,7 +93,7 @@ class RedoFile:
             Position(file_id, offset, deletion_count),
         )
         end = _advance_position(start, HEADER_BYTES + size, change)
-        return Frame(start, end, bool(flags & _FIRST_FLAG), bool(flags & _LAST_FLAG), change)
+        return Frame(start, end, bool(flags & _FIRST_FLAG), bool(flags & LAST_FLAG), change)
 
     def _compute_checksum(self, offset: int, body: bytes) -> int:
         return zlib.crc32(body, zlib.crc32(offset.to_bytes(8), self._identity_checksum))
@@ -118,7 +118,7 @@ class RedoWriter:
         """Make the transaction durable, and return its end; None if it is empty."""
         if self._last_change is None:
             return None
-        self._encode_last_change(_LAST_FLAG)
+        self._encode_last_change(LAST_FLAG)
         self._write_buffer()
         self.redo_file.file.sync()
         return self._position

@@ -98,13 +98,17 @@ class ArchiveProgress(ApiModel):
     """Entries that are known to exist, and tiles of a checkpoint, that are not archived yet."""
     size_bytes: int
     is_complete: bool
-    """Every shard has closed, and all of its log is archived."""
+    """Every shard has closed, all of its log is archived, and no sortie or tile is missing."""
     closing_s: float
     """The mission time from which the shards take no more updates."""
     radio_end_s: float
     """The mission time at which the first drone's radio stops."""
     failure: str | None
     """Why the tablet cannot write its archive. It retries by itself."""
+    missing_sorties: list[int]
+    """The earlier sorties of whose logs this tablet may lack a part."""
+    missing_tiles: list[int]
+    """Those whose logs it cannot replay, for lack of the state that a sortie started from."""
 
 
 class Status(ApiModel):

@@ -15,6 +15,14 @@ export function* listArchiveNotices({ archive, t }) {
   if (archive.failure) {
     yield ["error", `The tablet cannot write its archive: ${archive.failure}.`];
   }
+  if (t >= archive.closing_s && archive.missing_sorties.length) {
+    const numbers = archive.missing_sorties.join(", ");
+    yield ["error", `This tablet may lack a part of the logs of sortie ${numbers}.`];
+  }
+  if (t >= archive.closing_s && archive.missing_tiles.length) {
+    const tiles = formatCount(archive.missing_tiles.length, "tile");
+    yield ["error", `This tablet cannot rebuild ${tiles}. Prepare the next sortie on another.`];
+  }
   const end = formatClock(archive.radio_end_s);
   if (t >= archive.radio_end_s && archive.is_complete) {
     yield ["battery", `The drones' radios stopped at ${end}. All that they saved is archived.`];
