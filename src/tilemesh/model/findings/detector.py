@@ -7,13 +7,14 @@ from typing import Final
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import ndimage
 
 from tilemesh.model.field.cell_sets import CellSet, create_cell_set
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.findings import pixels
 from tilemesh.model.findings.reports import PersonReport, measure_separation
 from tilemesh.model.findings.tracks import Track
-from tilemesh.model.findings.warm_regions import MIN_BODY_C, find_warm_regions
+from tilemesh.model.findings.warm_regions import MAX_SEARCH_C, find_warm_regions
 from tilemesh.model.kernel import ChargeOperations, ignore_operations
 from tilemesh.protocol.geometry import TILE_CELLS, TileGrid, Vector
 from tilemesh.protocol.hardware import Detection, SensorFrame
@@ -21,6 +22,8 @@ from tilemesh.protocol.hardware import Detection, SensorFrame
 MIN_CONFIDENCE: Final = 0.35
 
 _TRACK_RADIUS_M: Final = 1.3
+_HOT_TRACK_RADIUS_M: Final = 0.6
+"""A hot and a warm view are of one object only if they are this near."""
 _QUIET_S: Final = 1.2
 _MAX_WAIT_S: Final = 4.0
 """A track is judged once it has left the view, or this long after its first unjudged frame. The
@@ -39,6 +42,9 @@ _PICTURE_RADIUS_M: Final = 1.1
 _MAX_SEARCH_PIXEL_M2: Final = 0.1
 """A third of a body fills over two such pixels."""
 _WARM_RADIUS_M: Final = 0.9
+_GAP_WINDOW_PIXELS: Final = 5
+_MAX_WARM_POINT_COUNT: Final = 32
+_DISTANCE_OPERATIONS: Final = 9 * math.prod(pixels.SHAPE)
 _MIN_SEARCH_UPWARD_SHARE: Final = 0.7
 _SEARCH_OPERATIONS: Final = 60 * math.prod(pixels.SHAPE)
 
@@ -83,13 +89,11 @@ class PersonDetector:
         if frame.thermal is not None:
             self._charge_operations(4 * frame.thermal.size)
             image = pixels.resample_image(frame.thermal)
-            for region in find_warm_regions(frame, image, geometry, self._charge_operations):
-                self._select_track(now, region.position).add_region(now, region)
-                # It may be a person whom the cues reject.
-                distances_m = np.linalg.norm(geometry.points - region.position, axis=2)
-                is_searched &= distances_m > _WARM_RADIUS_M
-            # A body has no contrast on a warm surface.
-            is_searched &= (image < MIN_BODY_C) | (frame.detections is not None)
+            regions, is_warm = find_warm_regions(frame, image, geometry, self._charge_operations)
+            for region in regions:
+                self._select_track(now, region.position, region.is_hot).add_region(now, region)
+            is_searched &= ~self._mark_doubtful_pixels(image, geometry, is_warm)
+            is_searched &= (image < MAX_SEARCH_C) | (frame.detections is not None)
         detections = sorted(frame.detections or (), key=lambda detection: -detection.confidence)
         for detection in detections[:_MAX_DETECTION_COUNT]:
             if position := _locate_detection(frame, detection):
@@ -112,10 +116,25 @@ class PersonDetector:
                 yield self._create_report(track, confidence, radius_m)
         self._entries = [e for e in self._entries if now - e.track.seen_at < _TRACK_LIFETIME_S]
 
-    def _select_track(self, now: float, position: Vector) -> Track:
+    def _mark_doubtful_pixels(
+        self, image: pixels.Floats, geometry: pixels.PixelGeometry, is_warm: NDArray[np.bool_]
+    ) -> NDArray[np.bool_]:
+        """Return the pixels near what may be a person, whom the cues reject or cannot measure."""
+        has_point = np.isfinite(geometry.points[..., 0])
+        is_gap = ndimage.binary_opening(~(has_point & np.isfinite(image)), np.ones((1, 3)))
+        is_doubtful = ndimage.maximum_filter(is_gap | (is_warm & ~has_point), _GAP_WINDOW_PIXELS)
+        sources = [entry.track.position for entry in self._entries]
+        points = geometry.points[is_warm & has_point]
+        sources += points[:: 1 + len(points) // _MAX_WARM_POINT_COUNT].tolist()
+        self._charge_operations(_DISTANCE_OPERATIONS * len(sources))
+        for source in sources:
+            is_doubtful |= np.square(geometry.points - source).sum(axis=2) < _WARM_RADIUS_M**2
+        return np.asarray(is_doubtful | is_warm)
+
+    def _select_track(self, now: float, position: Vector, is_hot: bool = False) -> Track:
         """A full table gives up the judged track that has been out of sight longest."""
         self._charge_operations(_TRACK_OPERATIONS)
-        distances_m = [measure_separation(e.track.position, position) for e in self._entries]
+        distances_m = [_measure_distance(e.track, position, is_hot) for e in self._entries]
         if min(distances_m, default=math.inf) > _TRACK_RADIUS_M:
             self._entries.sort(key=lambda e: (e.unjudged_at < math.inf, e.track.seen_at))
             entry = _Entry(Track(now, position))
@@ -135,6 +154,13 @@ class PersonDetector:
         return PersonReport(
             observed_s, self._drone, (x, y, z), radius_cm, percent, frame_count, peak_c, area_dm2
         )
+
+
+def _measure_distance(track: Track, position: Vector, is_hot: bool) -> float:
+    """Return infinity if one of them is hot, and the other may be a person beside it."""
+    distance_m = measure_separation(track.position, position)
+    is_alike = track.is_hot == is_hot
+    return distance_m if is_alike or distance_m <= _HOT_TRACK_RADIUS_M else math.inf
 
 
 def list_picture_cells(grid: TileGrid, position: Vector) -> dict[int, CellSet]:

@@ -27,13 +27,17 @@ class PixelGeometry(NamedTuple):
 
 
 def resample_image(image: NDArray[np.float32]) -> Floats:
-    """Return the mean of each block of a thermal image, or repeat the pixels of a coarser one."""
-    values = image.astype(np.float64)
+    """Return the mean of each block's readings, or repeat the pixels of a coarser image."""
+    is_reading = np.isfinite(image)
+    sums, counts = _sum_blocks(np.where(is_reading, image, 0)), _sum_blocks(is_reading)
+    return np.asarray(sums / np.where(counts > 0, counts, np.nan))
+
+
+def _sum_blocks(values: NDArray[np.generic]) -> Floats:
     for axis, count in enumerate(SHAPE):
-        starts = np.arange(count) * image.shape[axis] // count
-        sizes = np.diff(starts, append=image.shape[axis]).clip(min=1)
-        values = np.add.reduceat(values, starts, axis) / np.expand_dims(sizes, 1 - axis)
-    return values
+        starts = np.arange(count) * values.shape[axis] // count
+        values = np.add.reduceat(values, starts, axis, np.float64)
+    return np.asarray(values, np.float64)
 
 
 def sample_colors(frame: SensorFrame, is_selected: NDArray[np.bool_]) -> Floats:

@@ -9,13 +9,15 @@ from typing import Final
 
 import numpy as np
 
-from tilemesh.model.findings.warm_regions import MIN_BODY_C, SurfaceCues, WarmRegion
+from tilemesh.model.findings.warm_regions import MAX_BODY_C, SurfaceCues, WarmRegion
 from tilemesh.protocol.geometry import Vector
 
 # Each pair has the value at which a cue is 0, and the value at which it is 1.
-_BODY_C: Final = MIN_BODY_C - 0.5, MIN_BODY_C + 1.5
+_BODY_EXCESS_K: Final = -0.5, 1.5
 _CONTRAST_K: Final = 6.5, 9.5
-_HOT_C: Final = 39.0, 36.0
+_HOT_C: Final = MAX_BODY_C, 36.0
+_HOT_SHARE: Final = 0.2, 0.1
+"""Of the pixels, those of hot views. From afar, a person merges with a hot object behind."""
 _PIXEL_COUNT: Final = 1.0, 4.0
 _AREA_M2: Final = 2.6, 1.6
 _LENGTH_M: Final = 3.4, 2.2
@@ -27,6 +29,8 @@ _PLANE_SHARE: Final = 0.55, 0.8
 _OUTLINE_SHARE: Final = 0.1, 0.35
 _ASPECT_RATIO: Final = 0.15, 0.35
 _COLOR_SPREAD: Final = 0.0, 16.0
+_MIN_PEAK_C: Final = 1.0
+"""A report has no sign, and 0 stands for no thermal image."""
 _DETECTION_PIXEL_COUNT: Final = 4.0
 """The weight of a driver's detection in the position."""
 
@@ -43,17 +47,27 @@ class Track:
         self.pixel_count = 0.0
         """Warm pixels, summed over the frames."""
         self.peak_c = self.area_m2 = self._contrast_k = self._driver_confidence = 0.0
-        self._region_pixel_count = 0.0
+        self._region_pixel_count = self._hot_pixel_count = 0.0
+        self._core_c = self._excess_k = -math.inf
         self._cue_sums = np.zeros(len(SurfaceCues._fields))
         self._moments = np.zeros((4, 4))
         """Of the homogeneous points, weighted for the shape: near views and full pixels count."""
 
+    @property
+    def is_hot(self) -> bool:
+        return self._hot_pixel_count > _HOT_SHARE[0] * self.pixel_count
+
     def add_region(self, now: float, region: WarmRegion) -> None:
         pixel_count = float(region.shares.sum())
         self._add_view(now, region.position, pixel_count)
+        if region.is_hot:
+            self._hot_pixel_count += pixel_count
+            return
         self._region_pixel_count += pixel_count
         self._cue_sums += pixel_count * np.array(region.cues)
-        self.peak_c = max(self.peak_c, region.peak_c)
+        self.peak_c = max(self.peak_c, region.peak_c, _MIN_PEAK_C)
+        self._core_c = max(self._core_c, region.core_c)
+        self._excess_k = max(self._excess_k, region.excess_k)
         self._contrast_k = max(self._contrast_k, region.contrast_k)
         self.area_m2 = max(self.area_m2, float(region.shares @ region.areas_m2))
         points = np.column_stack([region.points - self._origin, np.ones(len(region.points))])
@@ -75,10 +89,11 @@ class Track:
         flat = _ramp(cues.upward_share, _UPWARD_SHARE) * _ramp(cues.plane_share, _PLANE_SHARE)
         flat *= _ramp(width_m / length_m, _ASPECT_RATIO)
         flat *= _ramp(cues.outline_share, _OUTLINE_SHARE) * _ramp(cues.color_spread, _COLOR_SPREAD)
-        body = _ramp(self.peak_c, _BODY_C)
+        body = _ramp(self._excess_k, _BODY_EXCESS_K)
         confidence = max(body * solid, max(body, _ramp(self._contrast_k, _CONTRAST_K)) * flat)
-        confidence *= _ramp(self.peak_c, _HOT_C) * _ramp(self._region_pixel_count, _PIXEL_COUNT)
+        confidence *= _ramp(self._core_c, _HOT_C) * _ramp(self._region_pixel_count, _PIXEL_COUNT)
         confidence *= _ramp(self.area_m2, _AREA_M2) * _ramp(length_m, _LENGTH_M)
+        confidence *= _ramp(self._hot_pixel_count / self.pixel_count, _HOT_SHARE)
         return max(confidence, self._driver_confidence)
 
     def _add_view(self, now: float, position: Vector, pixel_count: float) -> None:

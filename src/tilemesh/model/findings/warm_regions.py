@@ -2,10 +2,10 @@
 
 A pixel is warm if it has a body's temperature, or stands out of the plane that it lies in: a limb
 fills only a part of a pixel. Objects differ in temperature anyway, so other surfaces do not count.
+Clothes are cooler on a cold site, so a body's temperature follows the image's ambient one.
 """
 
 import math
-from collections.abc import Iterator
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -19,14 +19,23 @@ from tilemesh.model.kernel import ChargeOperations
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import SensorFrame
 
-MIN_BODY_C: Final = 25.5
-"""Of a whole pixel on clothes."""
+MAX_BODY_C: Final = 39.0
+MAX_SEARCH_C: Final = 24.0
+"""On a warmer surface, clothes may have no contrast."""
 
+_MIN_BODY_C: Final = 25.5
+"""Of a whole pixel on clothes, on a temperate site."""
+_BODY_CONTRAST_K: Final = 3.0, 9.5
+"""That temperature is kept within this range above the ambient one."""
+_AMBIENT_QUANTILE: Final = 0.3
 _SEED_CONTRAST_K: Final = 5.0
+_SOLID_CONTRAST_K: Final = 5.5
+"""Over the ambient temperature. A solid has no plane to be compared with."""
 _EDGE_CONTRAST_K: Final = 1.8
 _EDGE_SHARE: Final = 0.35
 """Of the contrast of the region's warmest pixel."""
-_MIN_SEED_C: Final = 21.5
+_SEED_DEFICIT_K: Final = 4.0
+"""A seed may be this much cooler than a body."""
 _WINDOW_PIXELS: Final = 5
 """The background of a pixel comes from those up to this far from it."""
 _PLANE_TOLERANCE_M: Final = 0.07
@@ -36,6 +45,7 @@ _REGION_RADIUS_M: Final = 2.2
 _LINK_M: Final = 0.75
 """Debris of this width may divide one body."""
 _CORE_SHARE: Final = 0.7
+_MIXED_SHARE: Final = 0.1
 _FLUSH_TOLERANCE_M: Final = 0.1
 _RING_PIXELS: Final = 2
 _MAX_REGION_COUNT: Final = 4
@@ -78,36 +88,62 @@ class WarmRegion(NamedTuple):
     areas_m2: Floats
     """Of each pixel."""
     peak_c: float
+    core_c: float
+    """As `peak_c`, but without the few pixels that may mix in a hot object beside it."""
+    excess_k: float
+    """Of `peak_c` over the least temperature of a body."""
     contrast_k: float
     cues: SurfaceCues
+
+    @property
+    def is_hot(self) -> bool:
+        return self.peak_c > MAX_BODY_C
 
 
 def find_warm_regions(
     frame: SensorFrame, image: Floats, pixels: PixelGeometry, charge_operations: ChargeOperations
-) -> Iterator[WarmRegion]:
-    """`image` has degrees Celsius in `SHAPE`. The warmest regions come first."""
+) -> tuple[list[WarmRegion], _Mask]:
+    """Return the warmest regions, and all pixels that may show a person.
+
+    `image` has degrees Celsius in `SHAPE`.
+    """
+    if not len(readings := image[np.isfinite(image)]):
+        return [], np.zeros(SHAPE, np.bool_)
+    ambient_c = float(np.quantile(readings, _AMBIENT_QUANTILE))
+    body_c = ambient_c + float(np.clip(_MIN_BODY_C - ambient_c, *_BODY_CONTRAST_K))
+    is_suspect = image > min(body_c - 1, ambient_c + _SOLID_CONTRAST_K)
     image = np.where(np.isfinite(pixels.areas_m2), image, np.nan)
-    contrasts, tested_count = _measure_contrasts(image, pixels.points, pixels.normals)
+    contrasts, tested_count = _measure_contrasts(image, pixels.points, pixels.normals, body_c)
     charge_operations(_SEARCH_OPERATIONS + _BACKGROUND_OPERATIONS * tested_count)
-    is_seed = (contrasts > _SEED_CONTRAST_K) & (image > _MIN_SEED_C)
-    is_seed |= (contrasts > _EDGE_CONTRAST_K) & (image > MIN_BODY_C)
+    is_seed = (contrasts > _SEED_CONTRAST_K) & (image > body_c - _SEED_DEFICIT_K)
+    is_seed |= (contrasts > _EDGE_CONTRAST_K) & (image > body_c)
+    is_suspect |= is_seed | (contrasts > _SEED_CONTRAST_K)
+    # The pixels around a hot object mix its temperature with the background's.
+    is_hot = ndimage.maximum_filter(image > MAX_BODY_C, 3)
+    regions = []
     for _ in range(_MAX_REGION_COUNT):
         if not is_seed.any():
-            return
+            break
         charge_operations(_REGION_OPERATIONS)
         seed = np.unravel_index(np.where(is_seed, image, -np.inf).argmax(), SHAPE)
         is_near = np.square(pixels.points - pixels.points[seed]).sum(axis=2) < _REGION_RADIUS_M**2
         is_warm = contrasts > max(_EDGE_CONTRAST_K, _EDGE_SHARE * contrasts[seed])
-        is_region = _link_pixels(pixels.points, is_near & is_warm, seed)
-        is_seed &= ~ndimage.maximum_filter(is_region, 3)
+        is_region = _link_pixels(pixels.points, is_near & is_warm & (is_hot == is_hot[seed]), seed)
+        is_seed &= ~(is_hot & is_near & is_hot[seed])
+        is_seed &= ~ndimage.maximum_filter(is_region, 1 if is_hot[seed] else 3)
         is_ring = ndimage.maximum_filter(is_region, 2 * _RING_PIXELS + 1)
         is_ring &= (contrasts <= _EDGE_CONTRAST_K) & np.isfinite(image)
         if is_ring.any():
-            yield _measure_region(frame, image, contrasts, pixels, is_region, is_ring)
+            regions.append(
+                _measure_region(frame, image, contrasts, pixels, is_region, is_ring, body_c)
+            )
+    return regions, is_suspect
 
 
 @compile_kernel
-def _measure_contrasts(image: Floats, points: Floats, normals: Floats) -> tuple[Floats, int]:
+def _measure_contrasts(
+    image: Floats, points: Floats, normals: Floats, body_c: float
+) -> tuple[Floats, int]:
     """Return each pixel's excess over its background, and how many pixels needed one.
 
     The background is the lower tercile of the nearby pixels in its plane. A pixel with a body's
@@ -124,7 +160,7 @@ def _measure_contrasts(image: Floats, points: Floats, normals: Floats) -> tuple[
                     image[row, min(max(column + step, 0), SHAPE[1] - 1)],
                 ):
                     low = other if other < low else low
-            if not (value > MIN_BODY_C or value - low > _EDGE_CONTRAST_K + 0.5):
+            if not (value > body_c or value - low > _EDGE_CONTRAST_K + 0.5):
                 continue
             count, tested_count = 0, tested_count + 1
             for i in range(max(row - _WINDOW_PIXELS, 0), min(row + _WINDOW_PIXELS + 1, SHAPE[0])):
@@ -139,19 +175,19 @@ def _measure_contrasts(image: Floats, points: Floats, normals: Floats) -> tuple[
                         square += offset_m**2
                     tolerance_m = _PLANE_TOLERANCE_M + _PLANE_TOLERANCE_SLOPE * math.sqrt(square)
                     is_in_plane = abs(height_m) < tolerance_m and cosine > 0.9
-                    if (is_in_plane or value > MIN_BODY_C) and not math.isnan(image[i, j]):
+                    if (is_in_plane or value > body_c) and not math.isnan(image[i, j]):
                         values[count], count = image[i, j], count + 1
             if count >= _MIN_PLANE_PIXEL_COUNT:
                 background = _select_value(values, count, count // 3)
-                contrasts[row, column] = value - min(background, MIN_BODY_C - 1)
+                contrasts[row, column] = value - min(background, body_c - 1)
     return contrasts, tested_count
 
 
 @compile_kernel
 def _select_value(values: Floats, count: int, rank: int) -> float:
     """Return the value of `rank` among the first `count`, to a tenth of a kelvin."""
-    low, high = 0.0, 51.2
-    for _ in range(9):
+    low, high = -51.2, 51.2
+    for _ in range(10):
         middle, lower_count = (low + high) / 2, 0
         for index in range(count):
             lower_count += values[index] < middle
@@ -181,6 +217,7 @@ def _measure_region(
     pixels: PixelGeometry,
     is_region: _Mask,
     is_ring: _Mask,
+    body_c: float,
 ) -> WarmRegion:
     points, contrast_k = pixels.points[is_region], float(contrasts[is_region].max())
     shares, areas_m2 = contrasts[is_region] / contrast_k, pixels.areas_m2[is_region]
@@ -197,12 +234,16 @@ def _measure_region(
     is_plane = np.abs(depths_m - np.median(depths_m[is_near])) < 2 * _PLANE_TOLERANCE_M
     ring_colors = sample_colors(frame, is_ring)[is_plane | ~is_plane.any()]
     color_cues = _compare_colors(frame, sample_colors(frame, is_region), shares, ring_colors)
+    values_c = np.sort(image[is_region])
+    peak_c, mixed_count = float(values_c[-1]), 1 + int(_MIXED_SHARE * len(values_c))
     return WarmRegion(
         tuple(center.tolist()),
         points,
         shares,
         areas_m2.clip(max=2 * np.median(areas_m2)),
-        float(image[is_region].max()),
+        peak_c,
+        float(values_c[:-mixed_count].max(initial=-math.inf)),
+        peak_c - body_c,
         contrast_k,
         SurfaceCues(float(is_flush.mean()), float(normal[2]), float(is_plane.mean()), *color_cues),
     )

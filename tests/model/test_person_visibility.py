@@ -1,0 +1,128 @@
+"""A visible person is reported, or the floor under that person does not count as searched."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from testbed.findings import ROOM_GRID, approach_boxes, sample_solid_person
+from tilemesh.model.field.cell_sets import convert_to_mask
+
+RED, BLUE = (190, 50, 40), (40, 60, 150)
+
+
+def create_person(temperature_c, height_m=0.25):
+    return [
+        ((3.75, -0.85, 0), (4.25, 0, height_m), temperature_c, RED),
+        ((3.8, 0, 0), (4.2, 0.85, 0.8 * height_m), temperature_c, BLUE),
+    ]
+
+
+def create_hot_cube(x_m, y_m, temperature_c):
+    return (x_m, y_m, 0), (x_m + 0.3, y_m + 0.3, 0.3), temperature_c, 90
+
+
+def count_reports(reports, y_m=0):
+    return sum(math.dist(report.position[:2], (4, y_m)) < 1 for report in reports)
+
+
+def count_searched_cells(searched_cells, boxes):
+    """Count the cells that overlap the footprint of one of `boxes`."""
+    count = 0
+    for tile, cells in searched_cells.items():
+        indices = np.argwhere(convert_to_mask(cells).reshape(8, 8, 6))
+        corners = (ROOM_GRID.get_tile_origin(tile) + 0.5 * indices)[:, :2]
+        for low, high, *_ in boxes:
+            count += ((corners + 0.5 > low[:2]) & (corners < high[:2])).all(axis=1).sum()
+    return count
+
+
+def remove_readings(factor, share, seed=0):
+    random = np.random.default_rng(seed)
+
+    def convert_frame(frame):
+        thermal = frame.thermal.repeat(factor, 0).repeat(factor, 1)
+        thermal[random.random(thermal.shape) < share] = np.nan
+        return replace(frame, thermal=thermal)
+
+    return convert_frame
+
+
+@pytest.mark.parametrize("height_m", [0.25, 0.01], ids=["solid", "flush"])
+@pytest.mark.parametrize(
+    ("ambient_c", "body_c"), [(-10, 24), (-10, 4), (0, 14), (5, 20), (10, 23), (28, 35)]
+)
+def test_person_is_reported_on_a_cold_or_a_warm_site(ambient_c, body_c, height_m):
+    person = create_person(body_c, height_m)
+    reports, searched_cells = approach_boxes(person, ambient_c=ambient_c)
+    assert count_reports(reports) == len(reports) == 1
+    assert abs(reports[0].peak_c - body_c) <= 2
+    assert count_searched_cells(searched_cells, person) == 0
+
+
+@pytest.mark.parametrize("ambient_c", [-10, 5, 17])
+def test_empty_floor_is_searched_and_has_no_report(ambient_c):
+    reports, searched_cells = approach_boxes([], ambient_c=ambient_c)
+    assert reports == []
+    assert count_searched_cells(searched_cells, create_person(0)) >= 8
+
+
+@pytest.mark.parametrize("ambient_c", [-10, 5, 17, 22, 24.5, 30])
+def test_floor_under_a_person_of_low_contrast_is_not_searched(ambient_c):
+    person = create_person(min(ambient_c + 6, max(26, ambient_c + 1)))
+    assert count_searched_cells(approach_boxes(person, ambient_c=ambient_c)[1], person) == 0
+
+
+@pytest.mark.parametrize(
+    ("factor", "share"), [(1, 0.2), (2, 0.1), (10, 0.03), (20, 0.01), (10, 0.4)]
+)
+def test_missing_pixels_hide_no_person(factor, share):
+    person = create_person(32)
+    reports, searched_cells = approach_boxes(person, remove_readings(factor, share))
+    assert count_reports(reports) == 1
+    assert count_searched_cells(searched_cells, person) == 0
+    assert sum(cells.bit_count() for cells in searched_cells.values()) > 50
+
+
+@pytest.mark.parametrize("has_thermal", [True, False])
+def test_floor_beside_a_person_without_depth_is_not_searched(has_thermal):
+    """Dark clothes may give no return. A registered image then has no temperature either."""
+
+    def remove_depth(frame):
+        is_person = (frame.color == RED).all(axis=2) | (frame.color == BLUE).all(axis=2)
+        thermal = frame.thermal.repeat(2, 0).repeat(2, 1)
+        thermal[is_person & (not has_thermal)] = np.nan
+        return replace(frame, depth=np.where(is_person, 0, frame.depth), thermal=thermal)
+
+    person = create_person(32)
+    assert count_searched_cells(approach_boxes(person, remove_depth)[1], person) == 0
+
+
+@pytest.mark.parametrize("temperature_c", [45, 60, 300])
+@pytest.mark.parametrize("corner", [(4, 1.3), (4, -1.4), (5, 0), (2.9, 0.9)])
+def test_hot_object_hides_no_person_beside_it(corner, temperature_c):
+    person = create_person(32)
+    reports, searched_cells = approach_boxes([*person, create_hot_cube(*corner, temperature_c)])
+    assert count_reports(reports) == len(reports) == 1
+    assert count_searched_cells(searched_cells, person) == 0
+
+
+@pytest.mark.parametrize("temperature_c", [45, 60, 300])
+def test_hot_object_alone_is_not_reported(temperature_c):
+    assert approach_boxes([create_hot_cube(4, 0, temperature_c)])[0] == []
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_person_among_rubble_is_reported_or_not_searched_at_any_temperature(seed):
+    posture, y_m, boxes, ambient_c = sample_solid_person(seed)
+    random = np.random.default_rng(seed)
+    offset_k, part_count = random.uniform(-10, 30) - ambient_c, 1 if posture == "standing" else 2
+    person = [(a, b, min(c + offset_k, 35), rgb) for a, b, c, rgb in boxes[:part_count]]
+    others = [(a, b, c + offset_k, rgb) for a, b, c, rgb in boxes[part_count:]]
+    others += [create_hot_cube(*random.uniform((3, -2), (5, 2)), 80)] * (seed % 3 == 0)
+    reports, searched_cells = approach_boxes(
+        person + others, remove_readings(2, 0.05, seed), ambient_c=ambient_c + offset_k, seed=seed
+    )
+    torso = person[:1]  # The legs may be hidden in a wall or under debris.
+    assert count_reports(reports, y_m) or count_searched_cells(searched_cells, torso) == 0
