@@ -111,4 +111,5 @@ class SteppedSwarm:
             port,
             approve_recoveries=node.approve_recoveries,
             operator_state=self._operator_state,
+            orders=node.orders if self._exchanges_registers else None,
         ).stop

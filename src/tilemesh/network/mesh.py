@@ -185,6 +185,10 @@ class Mesh:
         """Return the greatest that has arrived; empty if none has."""
         return self._advertiser.announcements.shared_value
 
+    def request_beacon(self, now: float) -> None:
+        """Have this relay or tablet send one at the next `poll`, whatever their usual rate."""
+        self._advertiser.deadline = now
+
     @property
     def max_announcement_bytes(self) -> int:
         """15, or 8 in the shortest frames."""

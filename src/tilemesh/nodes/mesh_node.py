@@ -158,7 +158,7 @@ class MeshNode(ABC):
         return self._mesh.pop_transmission(now)
 
     def get_flight_order(self) -> FlightOrder:
-        return read_order(self._mesh, self._context.team_plan).order
+        return read_order(self._mesh, self._context.plan).order
 
     def get_status(self) -> dict[str, Any]:
         localizer = self._context.platform.localizer

@@ -235,7 +235,7 @@ class PositionReporter:
         z += get_floor(position[2]) - get_floor(z * POSITION_UNIT_M)
         code = encode_flight_report(platform.get_flight_state())
         code |= DroneFlag.IMPAIRED * self.is_impaired(now)
-        order = read_order(self._mesh, self._context.team_plan).order
+        order = read_order(self._mesh, self._context.plan).order
         if order and not platform.get_flight_state().has_autopilot:  # An autopilot ignores it.
             is_landed = platform.get_flight_state().phase is FlightPhase.LANDED
             code |= DroneFlag.ORDER_RETURN * order

@@ -7,7 +7,7 @@ The loop reads no clock. At each exchange with the radio, a driver calls `receiv
   sensor frame, `poll`, and `pop_transmission`. No input can therefore starve another step.
 - A call that charges operations blocks the node for their duration. Its history records, its
   radio commands and its flight command wait, and the cycle then continues where it stopped.
-- History records reach the writer before the next command leaves.
+- A drone's history records are written before its next command leaves.
 - A received frame takes room in the transceiver until the node has had a cycle with it.
 """
 
@@ -64,9 +64,10 @@ class NodeLoop:
         self.is_closed = False
         self.counters = Counters()
         self.history = LineWriter(directory.get_history_path(name), are_records_durable)
-        """The driver decides when to flush it, at the latest with each telemetry record."""
+        """It is flushed with each exchange, and with each telemetry record."""
         self._telemetry = LineWriter(directory.get_telemetry_path(name), are_records_durable)
         self._directory, self._plan, self._name = directory, plan, name
+        self._is_tablet = node_id in plan.tablet_ids
         self._node_factory, self._platform = node_factory, platform
         self._sensor, self._port, self._disk = sensor, port, disk
         self._cycle_start_s: float | None = None
@@ -87,8 +88,13 @@ class NodeLoop:
             self.wake_s = min(self.wake_s, max(now, self.blocked_until))
 
     def pop_commands(self) -> CommandBatch | None:
-        """Return what the node has finished for its transceiver since the last exchange."""
-        return self._port.pop_batch()
+        """Return what the node has finished for its transceiver since the last exchange.
+
+        A drone's frames wait until its history is on disk, as the audit requires. A tablet records
+        only reads, of which no frame tells, and its frames carry the order to land.
+        """
+        may_send = self.history.flush() or self._is_tablet
+        return self._port.pop_batch() if may_send else None
 
     def set_radio_counters(self, counters: dict[str, Any]) -> None:
         """The driver calls this before `telemetry_s`, and before the last record."""

@@ -3,7 +3,10 @@
 import math
 import time
 from collections import deque
+from collections.abc import Callable
 from typing import Final
+
+from tilemesh.protocol.flight_order import NO_ORDER, IssuedOrder
 
 _TIMEOUT_S: Final = 5.0
 _OVERDUE_S: Final = 1.0
@@ -21,7 +24,12 @@ def _measure_suspended_time() -> float:
 class LiveClock:
     """One thread calls `set_time`; any may read."""
 
-    def __init__(self) -> None:
+    def __init__(self, send_order: Callable[[IssuedOrder], None] = lambda order: None) -> None:
+        self.send_order = send_order
+        """Passes an order to the tablet node in memory."""
+        self.heard_order = NO_ORDER
+        """The latest of any tablet, at the node's last report."""
+        self.sent_order = NO_ORDER
         self.has_ended = False
         self.storage_failure: str | None = None
         """Why the tablet node could not store views at its last report."""

@@ -10,8 +10,10 @@ from concurrent.futures import Future
 from pathlib import Path
 from typing import Any, Final
 
+from tilemesh.protocol.flight_order import IssuedOrder
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint
+from tilemesh.viewer.server_process import ORDER_PREFIX, format_order, parse_order
 
 _NICENESS: Final = 5
 """On a busy host, the radio loop takes precedence over routes and exports."""
@@ -21,7 +23,9 @@ def _follow_parent(settings: Future[list[Any]], clock: LiveClock, connections: S
     if line := sys.stdin.readline():
         settings.set_result(json.loads(line))
     for line in sys.stdin:
-        if line.strip():
+        if line.startswith(ORDER_PREFIX):
+            clock.heard_order = parse_order(line)
+        elif line.strip():
             t, _, storage_failure = line.strip().partition(" ")
             if clock.start_s is None:
                 clock.start_s = float(t)
@@ -37,7 +41,13 @@ def _follow_parent(settings: Future[list[Any]], clock: LiveClock, connections: S
 def main() -> None:
     # The parent handles Ctrl-C. uvicorn would replace `SIG_IGN`, but leaves the mask alone.
     signal.pthread_sigmask(signal.SIG_BLOCK, {signal.SIGINT})
-    settings, clock = Future[list[Any]](), LiveClock()
+    order_descriptor = os.dup(sys.stdout.fileno())
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # Nothing else may reach the parent.
+
+    def send_order(order: IssuedOrder) -> None:
+        os.write(order_descriptor, format_order(order))
+
+    settings, clock = Future[list[Any]](), LiveClock(send_order)
     signal.signal(signal.SIGCONT, lambda *_: clock.record_resume())
     signal.pthread_sigmask(signal.SIG_UNBLOCK, {signal.SIGCONT})  # The supervisor blocks it.
     connections: set[Any] = set()

@@ -1,8 +1,6 @@
 """Starts and supervises the HTTP server beside a running tablet node."""
 
 import json
-import logging
-import sqlite3
 import subprocess
 import threading
 from collections.abc import Callable, Mapping, Sequence
@@ -13,18 +11,24 @@ from typing import IO, Final, cast
 
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.nodes.tablet.operator_state import OperatorState
+from tilemesh.nodes.tablet.order_source import OrderSource
+from tilemesh.protocol.flight_order import NO_ORDER
 from tilemesh.protocol.hardware import Node
 from tilemesh.runtime.options import TabletHook
-from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.annotation_thread import AnnotationThread
 from tilemesh.viewer.endpoint import Endpoint
-from tilemesh.viewer.marker_exchange import exchange_writes, open_annotations
-from tilemesh.viewer.server_process import PreloadedServer, start_server_process
+from tilemesh.viewer.server_process import (
+    ORDER_PREFIX,
+    PreloadedServer,
+    format_order,
+    parse_order,
+    start_server_process,
+)
 
 _TICK_S: Final = 0.25
 _RESTART_DELAY_S: Final = 3.0
 _FINAL_MAP_DURATION_S: Final = 4.0
 """How long open pages have to load the final map. It must fit in a node's shutdown timeout."""
-_logger = logging.getLogger(__name__)
 
 
 class LiveViewer:
@@ -32,7 +36,8 @@ class LiveViewer:
 
     The child reads its settings and then the mission time from its standard input, one line at
     a time, and exits at end of file, so it cannot outlive this process. It is restarted if it
-    ends earlier. An empty line announces the end of the mission.
+    ends earlier. An empty line announces the end of the mission. Flight orders go both ways, as
+    lines on its standard input and output, in threads that never wait for a disk.
     """
 
     def __init__(
@@ -47,20 +52,16 @@ class LiveViewer:
         operator_state: OperatorState | None,
         has_running_clock: bool,
         preloaded_server: PreloadedServer | None,
+        orders: OrderSource | None,
     ) -> None:
         self._first_process = preloaded_server.pop_process() if preloaded_server else None
         self._has_running_clock = has_running_clock
-        self._operator_state = operator_state
-        self._annotations = (
-            open_annotations(tablet_directory, operator_state)
-            if operator_state
-            else AnnotationStore(tablet_directory)
+        self._orders = orders
+        self._annotation_thread = AnnotationThread(
+            tablet_directory, operator_state, set_priority_tiles, approve_recoveries
         )
-        self._set_priority_tiles = set_priority_tiles
-        self._approve_recoveries = approve_recoveries
         self._get_time = get_time
         self._get_storage_failure = get_storage_failure
-        self._priority_record: object = None
         self._is_stopping = threading.Event()
         self._has_mission_ended = False
         boot_id = operator_state.boot_id if operator_state else None
@@ -74,28 +75,38 @@ class LiveViewer:
         self._has_mission_ended = has_mission_ended
         self._is_stopping.set()
         self._thread.join()
+        self._annotation_thread.stop()
 
     def _supervise_server(self) -> None:
         while True:
             first_process, self._first_process = self._first_process, None
             with first_process or start_server_process() as process:
                 assert process.stdin is not None
+                reader = threading.Thread(
+                    target=self._submit_orders, args=(process.stdout,), name="orders", daemon=True
+                )
+                reader.start()
                 with suppress(BrokenPipeError, subprocess.TimeoutExpired):
                     self._run_ticks(process.stdin)
                     if self._has_mission_ended:
                         process.stdin.write(f"{self._format_tick(self._get_time())}\n\n".encode())
                         process.wait(_FINAL_MAP_DURATION_S)
                 process.kill()
+                reader.join()
             if self._is_stopping.wait(_RESTART_DELAY_S):
                 return
 
+    def _submit_orders(self, pipe: IO[bytes]) -> None:
+        for line in (data.decode(errors="replace") for data in pipe):
+            if self._orders and line.startswith(ORDER_PREFIX) and line.endswith("\n"):
+                self._orders.submit_order(parse_order(line))
+
     def _run_ticks(self, pipe: IO[bytes]) -> None:
         pipe.write(json.dumps(self._settings).encode() + b"\n")
-        reported_s = 0.0
+        reported_s, reported_order = 0.0, NO_ORDER
         while not self._is_stopping.is_set():
-            if self._operator_state:
-                exchange_writes(self._annotations, self._operator_state)
-            self._apply_annotations()
+            if self._orders and (order := self._orders.get_latest_order()) != reported_order:
+                pipe.write(format_order(reported_order := order))
             # This thread also runs while the supervisor, and so the node, is stopped.
             if (t := self._get_time()) != reported_s or not t or not self._has_running_clock:
                 pipe.write(f"{self._format_tick(t)}\n".encode())
@@ -105,18 +116,6 @@ class LiveViewer:
     def _format_tick(self, t: float) -> str:
         """A storage failure follows the time, since the database cannot carry it."""
         return f"{t} {self._get_storage_failure() or ''}"
-
-    def _apply_annotations(self) -> None:
-        try:
-            self._approve_recoveries(self._annotations.read_recovery_ids())
-            record = self._annotations.read_priority_record()
-        except sqlite3.Error as error:
-            _logger.warning("cannot read the priority region and the recoveries: %s", error)
-            return
-        if record != self._priority_record:
-            self._priority_record = record
-            record = record or {}
-            self._set_priority_tiles(record.get("tiles", []), record.get("verifies_floor", False))
 
 
 def start_live_viewer(
@@ -132,6 +131,7 @@ def start_live_viewer(
     operator_state: OperatorState | None = None,
     has_running_clock: bool = False,
     preloaded_server: PreloadedServer | None = None,
+    orders: OrderSource | None = None,
 ) -> LiveViewer:
     """Serve the live map without blocking. The callbacks are called from a background thread.
 
@@ -149,6 +149,7 @@ def start_live_viewer(
         operator_state,
         has_running_clock,
         preloaded_server,
+        orders,
     )
 
 
@@ -189,6 +190,7 @@ def create_viewer_hook(
             tablet.operator_state,
             has_running_clock=True,
             preloaded_server=preloaded_server,
+            orders=tablet.orders,
         ).stop
 
     return start_viewer

@@ -8,9 +8,21 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Final
 
+from tilemesh.protocol.flight_order import IssuedOrder, decode_order
+
+ORDER_PREFIX: Final = "order "
+"""Of a line with a flight order, to or from the server."""
 _SERVER_COMMAND: Final = (sys.executable, "-P", "-m", "tilemesh.viewer.live_process")
 _LISTENER_TIMEOUT_S: Final = 10.0
 """Bounds how long a server that hangs on the tablet's disk delays the node."""
+
+
+def format_order(order: IssuedOrder) -> bytes:
+    return f"{ORDER_PREFIX}{order.encode().hex()}\n".encode()
+
+
+def parse_order(line: str) -> IssuedOrder:
+    return decode_order(bytes.fromhex(line.removeprefix(ORDER_PREFIX)))
 
 
 def start_server_process(*progress_descriptors: int) -> subprocess.Popen[bytes]:
@@ -20,6 +32,7 @@ def start_server_process(*progress_descriptors: int) -> subprocess.Popen[bytes]:
     return subprocess.Popen(
         [*_SERVER_COMMAND, *map(str, progress_descriptors)],
         stdin=subprocess.PIPE,
+        stdout=subprocess.PIPE,
         bufsize=0,
         env=environment,
         pass_fds=progress_descriptors,

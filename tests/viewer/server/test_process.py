@@ -54,10 +54,10 @@ def test_mission_time_that_stands_still_is_no_sign_of_life(run_directory):
 
     class FakeServer(nullcontext):
         def __init__(self, *arguments, **options):
-            super().__init__(Mock(stdin=Mock(write=lines.append)))
+            super().__init__(Mock(stdin=Mock(write=lines.append), stdout=[]))
 
     times_s, lines = [5.0], []
-    tablet = Mock(operator_state=None, get_storage_failure=lambda: None)
+    tablet = Mock(operator_state=None, orders=None, get_storage_failure=lambda: None)
     with patch.object(subprocess, "Popen", FakeServer):
         hook = server.create_viewer_hook(create_endpoint())
         stop_viewer = hook(tablet, find_tablet_directory(run_directory), get_time)

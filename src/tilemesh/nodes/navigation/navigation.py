@@ -146,7 +146,7 @@ class Navigation:
         return self.table.grid.list_sectors(low, np.add(high, grid.tile_size_m))
 
     def poll(self, now: float, is_memory_low: bool) -> None:
-        order = read_order(self._mesh, self._plan).order
+        order = read_order(self._mesh, self._mesh_plan).order
         if now < self._tick_s and (self.navigator is None or order is self.navigator.order):
             return
         self._tick_s, self.deadline_s = now + 0.9 * _TICK_S, now + 1.5 * _TICK_S

@@ -12,7 +12,6 @@ from tilemesh.model.findings.reports import decode_findings, read_findings
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.alert_messages import AlertReceipt, PersonAlert
 from tilemesh.nodes.feed_messages import FeedStatus, FeedViews
-from tilemesh.nodes.flight_orders import publish_stored_order
 from tilemesh.nodes.mesh_node import MeshNode
 from tilemesh.nodes.position_messages import REPORT_AGE_UNIT_S, PositionBatch
 from tilemesh.nodes.position_reporter import compute_silence_timeout
@@ -25,6 +24,7 @@ from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.operator_state import OperatorState
+from tilemesh.nodes.tablet.order_source import OrderSource
 from tilemesh.nodes.tablet.people import PersonTable
 from tilemesh.nodes.tablet.pose_table import PoseTable
 from tilemesh.nodes.tablet.reconciler import Reconciler
@@ -102,6 +102,7 @@ class Tablet(MeshNode):
         self._verifies_floor = False
         self._regions = RegionDispatcher(plan, now, self._send_region)
         self.operator_state = OperatorState(context, now)
+        self.orders = OrderSource(context, self.operator_state, now)
         self._tick_s = self._status_s = self._view_s = now
         self._view_bytes = 0
         self._receipts: dict[int, AlertReceipt] = {}
@@ -211,6 +212,7 @@ class Tablet(MeshNode):
                             self._feed.handle_status(now, created_at, relay, status)
 
     def poll(self, now: float) -> None:
+        self.orders.send_submitted_order(now)
         self._mesh.poll(now)
         if now < self._tick_s:
             return
@@ -282,7 +284,7 @@ class Tablet(MeshNode):
                 now, state.client, state.writer, is_directing=self._is_directing
             )
         state.poll(now)
-        publish_stored_order(self._mesh, self._context.plan, state.client.registers)
+        self.orders.exchange_register(now)
 
     def _send_receipts(self, now: float) -> None:
         receipts, self._receipts = self._receipts, {}

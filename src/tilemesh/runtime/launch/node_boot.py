@@ -67,7 +67,6 @@ class NodeBoot(NodeLoop):
         return self._platform.now
 
     def run_cycle(self, read_time: Callable[[], float]) -> list[RadioCommand]:
-        """History records are durable before the next frame leaves, as the audit requires."""
         platform = self._platform
         platform.now = max(read_time(), platform.now)
         for device in self._devices:
@@ -76,7 +75,7 @@ class NodeBoot(NodeLoop):
         if self._poses is not None:
             self._poses.add_pose(now, platform.get_position(), platform.get_flight_state())
         self.advance(now)
-        batch = self.pop_commands() if self.history.flush() else None
+        batch = self.pop_commands()
         return batch.commands if batch else []
 
     def land_drone(self) -> None:

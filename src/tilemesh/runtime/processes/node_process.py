@@ -87,7 +87,7 @@ class NodeProcess:
 
     def _send_report(self, report_socket: socket.socket) -> None:
         host = self._host
-        batch = host.pop_commands() if host.history.flush() else None
+        batch = host.pop_commands()
         is_stopped = host.violation is not None
         report = NodeReport(
             host.node_id,

@@ -101,7 +101,7 @@ class Partition:
             self.output.batches = [
                 (node_id, batch)
                 for node_id, host in hosts.items()
-                if host.history.flush() and (batch := host.pop_commands())
+                if (batch := host.pop_commands())
             ]
         if request.is_final:
             self.close()

@@ -1,0 +1,34 @@
+"""Puts the operator's order on the air, without waiting for any disk."""
+
+from tilemesh.nodes.flight_orders import ORDER_KEY, publish_stored_order, read_stored_order
+from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.tablet.operator_state import OperatorState
+from tilemesh.protocol.flight_order import NO_ORDER, IssuedOrder, decode_order
+
+
+class OrderSource:
+    """One other thread may call `submit_order`, and any `get_latest_order`."""
+
+    def __init__(self, context: NodeContext, state: OperatorState, now: float) -> None:
+        self._mesh, self._plan, self._state = context.mesh, context.plan, state
+        self._submitted = self._sent = NO_ORDER
+
+    def submit_order(self, order: IssuedOrder) -> None:
+        self._submitted = max(self._submitted, order)
+
+    def get_latest_order(self) -> IssuedOrder:
+        return decode_order(self._mesh.get_shared_value())
+
+    def send_submitted_order(self, now: float) -> None:
+        """Call this before the mesh's `poll`, which then sends the beacon."""
+        if (order := self._submitted) is not self._sent:
+            self._sent = order
+            self._mesh.raise_shared_value(order.encode())
+            self._mesh.request_beacon(now)
+
+    def exchange_register(self, now: float) -> None:
+        """The holders get a submitted order even if the annotations' file cannot take it."""
+        state, registers = self._state, self._state.client.registers
+        if self._sent > read_stored_order(registers):
+            state.writer.write_value(registers, ORDER_KEY, self._sent.encode())
+        publish_stored_order(self._mesh, self._plan, registers)

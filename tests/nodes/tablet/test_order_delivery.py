@@ -1,0 +1,62 @@
+"""An order leaves at once whatever the tablet's disk does, and no drone takes off against it."""
+
+import pytest
+
+from testbed.nodes.swarm import Swarm
+from testbed.runtime.fakes import wait_until
+from tilemesh.nodes.flight_orders import read_stored_order
+from tilemesh.protocol.flight_order import FlightOrder
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.viewer.annotation_thread import start_annotation_thread
+from tilemesh.viewer.annotations import PriorityRegion
+from tilemesh.viewer.marker_exchange import open_annotations
+
+OVERRIDES = (
+    *("swarm.navigation=explore", "duration_s=400", "swarm.drones=6", "swarm.replicas=3"),
+    *("sensor.width=32", "sensor.height=24", "building.entrances=2", "tablets=[{entrance=1}]"),
+)
+
+
+@pytest.fixture
+def swarm(tmp_path):
+    swarm = Swarm(tmp_path, *OVERRIDES)
+    yield swarm
+    swarm.close()
+
+
+def submit_order(swarm, order, tablet_id=TABLET_ID):
+    orders = swarm.get_node(tablet_id).orders
+    orders.submit_order(orders.get_latest_order().create_successor(swarm.now, order))
+
+
+def list_orders(swarm):
+    return [swarm.get_node(node_id).get_flight_order() for node_id in swarm.plan.drone_ids]
+
+
+def test_order_leaves_within_a_second_and_is_replicated_while_the_history_cannot_be_written(swarm):
+    swarm.run_for(10)
+    history = swarm.simulator.hosts[TABLET_ID].history
+    history._path = history._path / "missing"
+    history.lines.append(b"{}")
+    swarm.run_for(10)
+    for order in FlightOrder.LAND, FlightOrder.NONE, FlightOrder.RETURN, FlightOrder.LAND:
+        submit_order(swarm, order)
+        swarm.run_for(1)
+        assert order in list_orders(swarm)
+    swarm.run_for(12)
+    assert history.lines
+    assert set(list_orders(swarm)) == {FlightOrder.LAND}
+    registers = swarm.get_node(swarm.plan.tablet_ids[1]).operator_state.client.registers
+    assert read_stored_order(registers).order is FlightOrder.LAND
+
+
+def test_tablet_without_a_page_gets_the_priority_region(swarm):
+    tablet, directory = swarm.get_node(TABLET_ID), swarm.mission.directory
+    path = directory.get_node_directory("tablet")
+    region = PriorityRegion(0, (0.0, 0.0), (4.0, 4.0), [1, 2])
+    open_annotations(path, tablet.operator_state).write_priority_region(region)
+    stop_hook = start_annotation_thread(tablet, path, float)
+    try:
+        wait_until(lambda: tablet._requested_priority_tiles == {1, 2})
+    finally:
+        stop_hook(False)
