@@ -16,6 +16,7 @@ from hardware_driver import BenchDrone
 from tilemesh.evaluation.precompilation import precompile_kernels
 from tilemesh.hardware import FlightPhase, FlightState, UdpRadio, create_endpoint, run_node
 from tilemesh.scenario.loader import load_scenario
+from tilemesh.viewer.warm_up import PAGE_TASKS
 from tilemesh.world.world import build_world
 
 SITE = """
@@ -68,15 +69,15 @@ def fly_node(plan_path, name, world, viewer):
             run_node(plan_path, name, BenchDrone(world, radio))
 
 
-def main(output_directory, duration_s=60, host="127.0.0.1"):
+def main(output_directory, duration_s=60, host="127.0.0.1", start_in_s=15):
     root = Path(output_directory)
     root.mkdir(parents=True)
     world = build_world(load_scenario("field-demo", BUILDING))
     entrance = list(world.flight_plan.stations[0].position)
     (root / "site.toml").write_text(SITE.format(duration_s=duration_s, entrance=entrance))
     (root / "hosts").write_text(host)
-    precompile_kernels()  # Otherwise each node would compile them after the launch.
-    options = "--hosts", root / "hosts", "--output", root / "plan", "--start-in", 5
+    precompile_kernels(*PAGE_TASKS)  # Otherwise each node would compile them after the launch.
+    options = "--hosts", root / "hosts", "--output", root / "plan", "--start-in", start_in_s
     run_command("plan", root / "site.toml", *options)
 
     viewer, context = create_endpoint(directory=root / "plan"), multiprocessing.get_context("fork")

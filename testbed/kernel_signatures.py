@@ -1,6 +1,6 @@
 """Lists the kernels that a warm-up misses. Each check needs a process that has loaded none.
 
-python -m testbed.kernel_signatures {names | nodes RUN_DIRECTORY | page RUN_DIRECTORY}
+python -m testbed.kernel_signatures {names | nodes OUTPUT_DIRECTORY | page RUN_DIRECTORY}
 """
 
 import ast
@@ -22,6 +22,7 @@ from testbed.viewer.clients import create_client
 from tilemesh.runtime.node_kernels import load_node_kernels
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.runtime.software_transceiver import load_transceiver_kernels
+from tilemesh.scenario.loader import parse_scenario
 from tilemesh.viewer.warm_up import load_page_kernels
 from tilemesh.world.world import build_world
 
@@ -30,6 +31,15 @@ _PLANNING_PACKAGES = ("tilemesh.exploration.resurvey",)
 """`tilemesh sortie` calls their kernels, and no node does."""
 _OPTIONAL_PACKAGES = "tilemesh.mujoco_swarm", "tilemesh.cli"
 _SORTIE_S = 600
+_FLOOR_SCENARIO = parse_scenario(
+    {
+        "duration_s": 60,
+        "drain_s": 0,
+        "building": {"floors": 1, "width_m": 12, "depth_m": 12, "stairwells": 1},
+        "swarm": {"drones": 7, "navigation": "explore"},
+    }
+)
+"""Its scouts finish exploring, and then verify the floor."""
 _POINT = {"x": 6, "y": 6}
 _QUERIES = {
     "/api/comparison": [{"since_sortie": 0}],
@@ -138,8 +148,8 @@ def _resolve_name(node, namespace):
     return namespace.get(node.id) if isinstance(node, ast.Name) else None
 
 
-def list_late_node_kernels(run_directory):
-    """Fly `create_scenario` in this process, and return the signatures that its nodes needed."""
+def list_late_node_kernels(output_directory):
+    """Fly both scenarios in this process, and return the signatures that their nodes needed."""
 
     def is_in_node(paths):
         is_in = {
@@ -148,11 +158,12 @@ def list_late_node_kernels(run_directory):
         }
         return is_in["nodes/"] and sum(is_in.values()) == 1
 
-    world = build_world(create_scenario())
-    load_node_kernels(world.create_mission_plan(b""))
+    worlds = {"floor": build_world(_FLOOR_SCENARIO), "incident": build_world(create_scenario())}
+    load_node_kernels(worlds["incident"].create_mission_plan(b""))
     with record_new_signatures(is_in_node) as calls:
-        run = simulate(world, run_directory)
-    assert run.valid, run.invalid_reasons
+        for name, world in worlds.items():
+            run = simulate(world, output_directory / name)
+            assert run.valid, run.invalid_reasons
     return calls
 
 

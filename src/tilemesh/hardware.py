@@ -2,7 +2,7 @@
 
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, get_args
 
@@ -179,11 +179,10 @@ def claim_node(
             devices = _split_hardware(devices, node_id, plan)
         if not (is_tablet or (devices.sensor and devices.flight)):
             raise ScenarioError(f"name is {name!r}; a drone's Devices need a sensor and a flight")
-        hook = _create_tablet_hook(viewer) if is_tablet else None
         DeviceHost(run_directory, files, node_id, devices, launch, hook).run()
 
-    with lock_node_files(run_directory, plan, (node_id,)):
-        load_node_kernels(plan)
+    with lock_node_files(run_directory, plan, (node_id,)), ExitStack() as stack:
+        hook = _prepare_node(plan, is_tablet, viewer, stack)
         yield run_on_devices
 
 
@@ -194,8 +193,20 @@ def _split_hardware(hardware: Hardware, node_id: int, plan: MissionPlan) -> Devi
     return Devices(hardware, radio, hardware, hardware)
 
 
-def _create_tablet_hook(viewer: Endpoint | None) -> TabletHook:
+def _prepare_node(
+    plan: MissionPlan, is_tablet: bool, viewer: Endpoint | None, stack: ExitStack
+) -> TabletHook | None:
+    """Load the node's kernels, and its page's at the same time. Return a tablet's hook."""
+    if not is_tablet:
+        load_node_kernels(plan)
+        return None
     from tilemesh.viewer.marker_exchange import start_marker_exchange
     from tilemesh.viewer.server import create_viewer_hook
+    from tilemesh.viewer.server_process import preload_server
 
-    return start_marker_exchange if viewer is None else create_viewer_hook(viewer)
+    server = stack.enter_context(preload_server()) if viewer else None
+    load_node_kernels(plan)
+    if viewer is None or server is None:
+        return start_marker_exchange
+    server.wait_for_kernels()
+    return create_viewer_hook(viewer, preloaded_server=server)

@@ -183,11 +183,12 @@ def run_fake_mission(path, node_classes, world=None, mode="simulate", **options)
     return FinishedRun(path / "run")
 
 
-def wait_until(is_done, timeout_s=120):
+def wait_until(is_done, timeout_s=600, interval_s=0.05):
+    """`timeout_s` only ends a test that hangs, so it allows for a slow host and a cold cache."""
     deadline_s = time.monotonic() + timeout_s
     while not is_done():
         assert time.monotonic() < deadline_s
-        time.sleep(0.05)
+        time.sleep(interval_s)
 
 
 def create_hosts(host_count):

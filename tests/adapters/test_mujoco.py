@@ -2,6 +2,7 @@
 
 import json
 import math
+import signal
 
 import httpx
 import numpy as np
@@ -16,12 +17,15 @@ from testbed.runtime.fakes import wait_until
 from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.mujoco_swarm.airframes import STEP_S, Airframes
 from tilemesh.mujoco_swarm.renderer import Renderer
-from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.sensor.camera import Sensor
 from tilemesh.world.world import load_building
 
 EXPLORING = "swarm.navigation=explore"
+MIN_EXPLORED_SHARE = 0.9
+TIMEOUT_S = 900
+"""It only ends a test that hangs."""
 
 
 @pytest.fixture
@@ -91,34 +95,75 @@ def test_scenario_that_it_cannot_fly_is_refused(tmp_path):
     assert not (tmp_path / "run").exists()
 
 
+def start_swarm(directory, scenario_path, *overrides):
+    options = [f"--set={item}" for item in (EXPLORING, "swarm.drones=7", *overrides)]
+    return start_command("mujoco", scenario_path, "--output", directory.path, *options)
+
+
+def measure_distances(plan, path):
+    """Return the distances from the entrance, and the heights, of the poses in the CSV file."""
+    rows = [line.split(b",") for line in read_complete_lines(path) if not line.startswith(b"t")]
+    positions = np.array(rows, float).reshape(-1, 5)[:, 1:4]
+    return np.linalg.norm(positions[:, :2] - plan.entrance[:2], axis=1), positions[:, 2]
+
+
 def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path):
+    """A slow host slows the physics and not the mission's clock, so no step waits for a time."""
+
+    def request_page(path, method="GET", **options):
+        assert process.poll() is None, process.stdout.read()
+        response = httpx.request(method, url + path, trust_env=False, timeout=None, **options)
+        return response.raise_for_status().json()
+
+    def list_scout_distances():
+        assert process.poll() is None, process.stdout.read()
+        return [measure_distances(plan, directory.get_pose_log_path(name)) for name in scout_names]
+
     def has_explored():
-        records = directory.read_final_telemetry("tablet")
-        return process.poll() is not None or (records and records[-1].t > 45)
+        return request_page("api/progress")[0]["explored_share"] > MIN_EXPLORED_SHARE
+
+    def has_landed():
+        progress = request_page("api/flight-order")
+        is_confirmed = progress["confirmed_count"] == progress["drone_count"]
+        is_on_ground = all(heights_m[-1] < 0.3 for _, heights_m in list_scout_distances())
+        return is_confirmed and not progress["flying_count"] and is_on_ground
 
     directory = RunDirectory(tmp_path / "run")
-    overrides = EXPLORING, "swarm.drones=7", "duration_s=80", "drain_s=4"
-    options = "--output", directory.path, *(f"--set={item}" for item in overrides)
-    with start_command("mujoco", tiny_path, *options) as process:
-        url = next(line.split()[-1] for line in process.stdout if "Tablet: " in line)
-        wait_until(has_explored, 300)
-        order = {"order": "return"}
-        httpx.put(
-            f"{url}api/flight-order", json=order, trust_env=False, timeout=60
-        ).raise_for_status()
+    with start_swarm(directory, tiny_path, f"duration_s={2 * TIMEOUT_S}") as process:
+        try:
+            url = next(line.split()[-1] for line in process.stdout if "Tablet: " in line)
+            plan = directory.read_plan()
+            scout_names = plan.list_names(plan.scout_ids)
+            wait_until(lambda: any(len(item) for item, _ in list_scout_distances()), TIMEOUT_S)
+            assert request_page("api/layout")  # It serves before any drone hears of the launch.
+            wait_until(lambda: all(any(item > 3) for item, _ in list_scout_distances()), TIMEOUT_S)
+            wait_until(has_explored, TIMEOUT_S, 1)
+            request_page("api/flight-order", "PUT", json={"order": "return"})
+            wait_until(has_landed, TIMEOUT_S, 1)
+        finally:
+            process.send_signal(signal.SIGINT)
         output, _ = process.communicate()
-    assert process.returncode == 0, output
-    plan = directory.read_plan()
-    for name in plan.list_names(plan.scout_ids):
-        path = np.loadtxt(directory.get_trajectory_path(name), delimiter=",", skiprows=1)[:, 1:4]
-        distances_m = np.linalg.norm(path[:, :2] - plan.entrance[:2], axis=1)
+    assert process.returncode == 130, output
+    (reason,) = directory.read_run().invalid_reasons
+    assert "interrupted" in reason
+    assert "The audit found no broken promise" in run_command("report", directory.path)[1]
+    for name in scout_names:
+        distances_m, heights_m = measure_distances(plan, directory.get_trajectory_path(name))
         assert distances_m.max() > 3 > distances_m[-1]
-        assert path[-1, 2] < 0.3
-    assert "The audit found no broken promise" in output
-    scores = (tmp_path / "run" / "scores.jsonl").read_text().splitlines()
+        assert heights_m[-1] < 0.3
+    scores = (directory.path / "scores.jsonl").read_text().splitlines()
     (floor,) = json.loads(scores[-1])["floors"]
     assert floor["recall"] > 0.8
     assert floor["precision"] > 0.97
-    counters = RunDirectory(tmp_path / "run").read_final_telemetry("scout-004")[-1].counters
+    counters = directory.read_final_telemetry("scout-004")[-1].counters
     assert counters.sensor_frames > 20
     assert counters.sent_bytes["delta"] > 0
+
+
+def test_mission_ends_at_its_duration_and_is_scored(tmp_path, tiny_path):
+    directory = RunDirectory(tmp_path / "run")
+    with start_swarm(directory, tiny_path, "duration_s=20", "drain_s=4") as process:
+        output, _ = process.communicate()
+    assert process.returncode == 0, output
+    assert "The audit found no broken promise" in output
+    assert directory.read_run().end_reason == "timeout"

@@ -5,8 +5,10 @@ import math
 import multiprocessing
 import subprocess
 import sys
+import threading
 import time
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from queue import Empty
 
@@ -18,6 +20,12 @@ import trimesh
 from testbed.cli.commands import TINY_SCENARIO, run_command, start_command
 from testbed.compatibility.frame_radio_driver import BenchDrone
 from testbed.runtime.fakes import create_hosts, wait_until
+from testbed.runtime.planned_time import (
+    MANUAL_START_S,
+    launch_mission,
+    skip_to_time,
+    wait_for_boots,
+)
 from tilemesh.hardware import (
     BROADCAST,
     FlightPhase,
@@ -31,7 +39,7 @@ from tilemesh.hardware import (
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS
 from tilemesh.runtime.processes.warm_up import warm_kernels
-from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.run_directory import RunDirectory, read_complete_lines
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
@@ -39,17 +47,17 @@ from tilemesh.world.world import build_world
 EXAMPLES_PATH = Path(__file__).parents[2] / "examples"
 RELEASED_DRIVER_PATH = Path(sys.modules[BenchDrone.__module__].__file__)
 CHANNELS = ["radio.shared_channel=true", "radio.channels=4"]
-START_DELAY_S = 25
-"""A process can take 15 s to start on a loaded host, and a late scout counts as restarted."""
+DURATION_S = 400
+"""A test skips what remains of this once it has seen the events that it waits for."""
 
 
 def plan_mission(path, source, overrides):
-    """Return the world. Its kernels are compiled first, which would take most of the mission."""
+    """Return the world. Its kernels are compiled first, or else each process would."""
     world = build_world(load_scenario(source, overrides))
     warm_kernels(Mission(world, world.create_mission_plan(b""), path, DEFAULT_OPTIONS))
     (host,) = create_hosts(1)
     (path / "hosts").write_text(f"{host.address}:{host.base_port}")
-    options = "--hosts", path / "hosts", "--output", path / "plan", "--start-in", START_DELAY_S
+    options = "--hosts", path / "hosts", "--output", path / "plan", "--start-in", MANUAL_START_S
     assert run_command("plan", source, *options, *(f"--set={item}" for item in overrides))[0] == 0
     return world
 
@@ -62,11 +70,44 @@ def remove_nodes(path, *node_ids):
     return config_path
 
 
+@contextmanager
+def fly_with_drivers(path, driver_path, *names):
+    """Yield the launched plan's directory. Afterwards, skip to the end of the mission."""
+    directory = RunDirectory(path / "plan")
+    plan = directory.read_plan()
+    config_path = remove_nodes(path, *map(plan.list_names(plan.node_ids).index, names))
+    with ExitStack() as stack:
+        others = stack.enter_context(start_command("node", "--config", config_path, "--no-viewer"))
+        commands = ([sys.executable, driver_path, directory.path, name] for name in names)
+        drivers = [stack.enter_context(subprocess.Popen(command)) for command in commands]
+        for process in (others, *drivers):
+            stack.callback(process.terminate)
+        launch_mission(directory, names, [others, *drivers])
+        yield directory
+        skip_to_time(directory, DURATION_S - 3)
+        others.communicate()
+        assert [driver.wait() for driver in drivers] == [0] * len(names)
+
+
+def has_event(directory, name, event):
+    return any(record["event"] == event for record in directory.read_history(name))
+
+
+def measure_extent(directory, name):
+    rows = [line.split(b",") for line in read_complete_lines(directory.get_pose_log_path(name))]
+    return np.ptp(np.array(rows, float)[:, 1:4], axis=0).max()
+
+
+def read_applied_index(directory, name):
+    shards = directory.read_final_telemetry(name)[-1].status["shards"]
+    return max((shard["applied_index"] for shard in shards.values()), default=0)
+
+
 def check_saved_deltas(path, name):
     run_command("collect", path / "plan", "--output", path / "run")
     directory = RunDirectory(path / "run")
-    assert any(record["event"] == "ack" for record in directory.read_history(name))
-    assert any(record["event"] == "read" for record in directory.read_history("tablet"))
+    assert has_event(directory, name, "ack")
+    assert has_event(directory, "tablet", "read")
     assert run_command("audit", path / "run")[0] == 0
 
 
@@ -83,11 +124,11 @@ def tiny_path(tmp_path):
 
 
 def test_example_driver_joins_field_demo(tmp_path):
-    plan_mission(tmp_path, "field-demo", ["duration_s=50", "drain_s=0", "faults=[]"])
-    command = [sys.executable, EXAMPLES_PATH / "hardware_driver.py", tmp_path / "plan", "scout-009"]
-    with start_command("node", "--config", remove_nodes(tmp_path, 9), "--no-viewer") as others:
-        subprocess.run(command, check=True)
-        others.communicate()
+    plan_mission(tmp_path, "field-demo", [f"duration_s={DURATION_S}", "drain_s=0", "faults=[]"])
+    with fly_with_drivers(tmp_path, EXAMPLES_PATH / "hardware_driver.py", "scout-009") as directory:
+        wait_until(lambda: has_event(directory, "scout-009", "ack"))
+        wait_until(lambda: has_event(directory, "tablet", "read"))
+        wait_until(lambda: measure_extent(directory, "scout-009") > 3)
     check_saved_deltas(tmp_path, "scout-009")
     assert np.ptp(read_trajectory(tmp_path / "run", "scout-009")[:, 1:4], axis=0).max() > 3
     with pytest.raises(ScenarioError, match="replica-001 to scout-024"):
@@ -98,18 +139,13 @@ def test_example_driver_joins_field_demo(tmp_path):
 
 @pytest.mark.parametrize("overrides", [[], CHANNELS], ids=["own_budgets", "channels"])
 def test_released_driver_joins_through_udp_radio(tmp_path, tiny_path, overrides):
-    plan_mission(tmp_path, tiny_path, ["duration_s=40", *overrides])
-    names = "replica-002", "scout-005"
-    with start_command("node", "--config", remove_nodes(tmp_path, 2, 5), "--no-viewer") as others:
-        drivers = [
-            subprocess.Popen([sys.executable, RELEASED_DRIVER_PATH, tmp_path / "plan", name])
-            for name in names
-        ]
-        others.communicate()
-    assert [driver.wait() for driver in drivers] == [0, 0]
+    plan_mission(tmp_path, tiny_path, [f"duration_s={DURATION_S}", *overrides])
+    with fly_with_drivers(tmp_path, RELEASED_DRIVER_PATH, "replica-002", "scout-005") as directory:
+        wait_until(lambda: has_event(directory, "scout-005", "ack"))
+        wait_until(lambda: has_event(directory, "tablet", "read"))
+        wait_until(lambda: read_applied_index(directory, "replica-002") > 5)
     check_saved_deltas(tmp_path, "scout-005")
-    shards = RunDirectory(tmp_path / "run").read_final_telemetry(names[0])[-1].status["shards"]
-    assert max(shard["applied_index"] for shard in shards.values()) > 5
+    assert read_applied_index(RunDirectory(tmp_path / "run"), "replica-002") > 5
 
 
 class QueueRadio:
@@ -120,7 +156,7 @@ class QueueRadio:
         self._random = np.random.default_rng(node_id)
 
     def get_time(self):
-        return time.monotonic() - self._start_s
+        return time.monotonic() - self._start_s.value
 
     def send_frame(self, transmission, position):
         recipients, frame, *_ = transmission
@@ -156,16 +192,19 @@ def test_released_drivers_fly_a_mission_on_radios_without_a_transceiver(tmp_path
         run_node(directory.path, directory.read_plan().get_node_name(node_id), driver)
 
     world, directory = plan_mission(tmp_path, tiny_path, []), RunDirectory(tmp_path / "plan")
-    context, start_s = multiprocessing.get_context("fork"), time.monotonic()
+    context = multiprocessing.get_context("fork")
+    start_s = context.RawValue("d", math.inf)
     queues = [context.Queue() for _ in range(6)]
     processes = [context.Process(target=fly_node, args=(node_id,)) for node_id in range(6)]
     for process in processes:
         process.start()
+    wait_for_boots(directory, directory.read_plan().list_names(range(6)))
+    start_s.value = time.monotonic()
     for process in processes:
         process.join()
     assert [process.exitcode for process in processes] == [0] * 6
-    assert any(record["event"] == "ack" for record in directory.read_history("scout-005"))
-    assert any(record["event"] == "read" for record in directory.read_history("tablet"))
+    assert has_event(directory, "scout-005", "ack")
+    assert has_event(directory, "tablet", "read")
     assert run_command("audit", directory.path)[0] == 0
 
 
@@ -178,9 +217,10 @@ def test_example_flies_a_site_shows_it_on_the_tablet_and_exports_it(tmp_path):
 
     (host,), root = create_hosts(1), tmp_path / "site"
     command = [sys.executable, EXAMPLES_PATH / "site_mission.py", root, "40"]
-    command.append(f"{host.address}:{host.base_port}")
+    command += f"{host.address}:{host.base_port}", str(MANUAL_START_S)
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as example:
         url = next(line.split()[1] for line in example.stdout if line.startswith("Tablet: "))
+        launch_mission(RunDirectory(root / "plan"), ["tablet"], [example])
         wait_until(has_live_map)
         example.communicate()
     assert example.returncode == 0
@@ -206,6 +246,8 @@ def test_trajectory_is_what_the_driver_reported(tmp_path, tiny_path):
         start_command("node", "--config", remove_nodes(tmp_path, 5), "--no-viewer") as others,
         closing(UdpRadio(tmp_path / "plan" / "configs" / "scout-005.json")) as radio,
     ):
+        launch = partial(launch_mission, RunDirectory(tmp_path / "plan"), ["scout-005"])
+        threading.Thread(target=launch, daemon=True).start()
         run_node(tmp_path / "plan", "scout-005", ScriptedDrone(world, radio))
         others.communicate()
     run_command("collect", tmp_path / "plan", "--output", tmp_path / "run")

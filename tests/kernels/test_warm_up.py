@@ -3,8 +3,12 @@
 If one of these fails, call the kernel that it names from its package's `warm_up.py`.
 """
 
+import socket
 import subprocess
 import sys
+
+from testbed.cli.drivers import ScriptedDriver, directory  # noqa: F401
+from tilemesh.hardware import create_endpoint, run_node
 
 
 def run_check(pytestconfig, *arguments):
@@ -18,5 +22,18 @@ def test_warm_up_loads_every_kernel_that_python_code_names(pytestconfig):
 
 
 def test_incident_and_its_page_need_no_further_signature(pytestconfig, tmp_path):
-    run_check(pytestconfig, "nodes", tmp_path / "run")
-    run_check(pytestconfig, "page", tmp_path / "run")
+    run_check(pytestconfig, "nodes", tmp_path)
+    run_check(pytestconfig, "page", tmp_path / "incident")
+
+
+def test_page_accepts_connections_before_its_tablet_runs_a_cycle(directory):  # noqa: F811
+    class Driver(ScriptedDriver):
+        def receive_frame(self, timeout_s):
+            if directory.read_final_telemetry("tablet"):
+                with socket.socket() as connection:
+                    error_numbers.append(connection.connect_ex((endpoint.host, endpoint.port)))
+            return super().receive_frame(timeout_s)
+
+    endpoint, error_numbers = create_endpoint(), []
+    run_node(directory.path, "tablet", Driver(), viewer=endpoint)
+    assert set(error_numbers) == {0}

@@ -124,6 +124,7 @@ def run_planned_nodes(
     from tilemesh.viewer.endpoint import create_endpoint
     from tilemesh.viewer.marker_exchange import start_marker_exchange
     from tilemesh.viewer.server import create_viewer_hook
+    from tilemesh.viewer.warm_up import PAGE_TASKS
 
     config, directory = read_config(config_path)
     tablet_hook: TabletHook = start_marker_exchange
@@ -139,7 +140,7 @@ def run_planned_nodes(
         for name, endpoint in endpoints.items():
             typer.echo(f"{name.capitalize()}: {endpoint.url}")
     with report_compilation():
-        with compile_in_background():
+        with compile_in_background(*PAGE_TASKS if viewer else ()):
             scenario = restore_mesh_keys(directory.read_scenario(), config.building_digest)
             has_digest = config.building_digest is not None
             world = build_stored_world(scenario, directory.read_plan(), has_digest)

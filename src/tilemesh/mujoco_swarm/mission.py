@@ -18,7 +18,7 @@ from tilemesh.mujoco_swarm.swarm import LOOPBACK, RADIO_CONFIG, MujocoSwarm
 from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.processes.clock import measure_stall_share
-from tilemesh.runtime.records import RunRecord
+from tilemesh.runtime.records import EndReason, RunRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
@@ -28,6 +28,7 @@ _PROGRESS_INTERVAL_S: Final = 10.0
 _END_TIMEOUT_S: Final = 60.0
 """After the tablet's end. A drone that never heard it would wait for a whole mission."""
 _STOP_TIMEOUT_S: Final = 10.0
+_INTERRUPTED_EXIT_CODE: Final = 128 + signal.SIGINT
 _PR_SET_PDEATHSIG: Final = 1
 
 
@@ -82,7 +83,10 @@ def fly_swarm(
     tablet_options: Sequence[str],
     report: Callable[[str], None],
 ) -> None:
-    """Write a run directory, which is yet to be evaluated. `report` gets lines for the user."""
+    """Write a run directory, which is yet to be evaluated. `report` gets lines for the user.
+
+    Ctrl-C during the flight ends the nodes, completes the directory, and is then raised again.
+    """
     scenario, directory = world.scenario, RunDirectory(output_directory)
     node_count = len(world.create_mission_plan(b"").node_ids)
     host = Host(LOOPBACK, _find_free_ports(node_count), LOOPBACK)
@@ -103,10 +107,15 @@ def fly_swarm(
             config = DevicesConfig(RADIO_CONFIG)
             nodes.insert(0, _NodeProcess(directory, name, config, tablet_options, report))
         first_stall_s, start_s = swarm.stall_s, swarm.time_s
-        _run_physics(swarm, nodes, report)
+        end_reason: EndReason = "interrupted"
+        with suppress(KeyboardInterrupt):
+            _run_physics(swarm, nodes, report)
+            end_reason = "timeout"
         stall_share = measure_stall_share(swarm.stall_s - first_stall_s, swarm.time_s - start_s)
     report(_describe_flight(swarm, names, stall_share))
-    directory.write_run(_create_record(world, directory, nodes, stall_share))
+    directory.write_run(_create_record(world, directory, nodes, stall_share, end_reason))
+    if end_reason == "interrupted":
+        raise KeyboardInterrupt
 
 
 def _run_physics(
@@ -141,17 +150,27 @@ def _describe_flight(swarm: MujocoSwarm, names: Sequence[str], stall_share: floa
 
 
 def _create_record(
-    world: World, directory: RunDirectory, nodes: Sequence[_NodeProcess], stall_share: float
+    world: World,
+    directory: RunDirectory,
+    nodes: Sequence[_NodeProcess],
+    stall_share: float,
+    end_reason: EndReason,
 ) -> RunRecord:
     """A stall only slows the drones, so it does not make the run invalid."""
     records = {node.name: directory.read_final_telemetry(node.name) for node in nodes}
     if not any(records.values()):
+        if end_reason == "interrupted":
+            raise KeyboardInterrupt
         raise ScenarioError("the tablet ended before the launch")
     reasons = tuple(
         f"{node.name} ended early, with exit code {node.process.returncode}"
         for node in nodes
         if not records[node.name] or records[node.name][-1].is_running
+        if end_reason != "interrupted" or node.process.returncode != _INTERRUPTED_EXIT_CODE
     )
+    end_s = max(items[-1].t for items in records.values() if items)
+    if end_reason == "interrupted":
+        reasons += (f"the run was interrupted at {end_s:.1f} s",)
     return RunRecord(
         mode="run",
         speed=1.0,
@@ -159,8 +178,8 @@ def _create_record(
         invalid_reasons=reasons,
         violations=(),
         process_count=len(nodes),
-        end_s=max(items[-1].t for items in records.values() if items),
-        end_reason="timeout",
+        end_s=end_s,
+        end_reason=end_reason,
         faults=(),
         mean_stall_share=stall_share,
         worst_stall_share=stall_share,

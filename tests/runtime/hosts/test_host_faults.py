@@ -10,6 +10,12 @@ from testbed.cli.commands import run_command, start_command
 from testbed.independent.observations import load_observations
 from testbed.independent.violations import find_violations
 from testbed.runtime.fakes import create_hosts, wait_until
+from testbed.runtime.planned_time import (
+    MANUAL_START_S,
+    launch_mission,
+    skip_to_time,
+    wait_for_hosts,
+)
 from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.deployment.host_time import read_host_time
 from tilemesh.runtime.mission import Mission
@@ -19,8 +25,10 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.world import build_world
 
+DURATION_S = 400
+"""The test skips what remains of this after its last fault."""
 OVERRIDES = [
-    "duration_s=60",
+    f"duration_s={DURATION_S}",
     "drain_s=30",
     "faults=[]",
     "building={floors=2, width_m=16, depth_m=16, stairwells=1}",
@@ -67,14 +75,14 @@ def test_promises_hold_while_hosts_are_killed_and_paused(tmp_path):
     )
     warm_kernels(Mission(world, world.create_mission_plan(b""), tmp_path, DEFAULT_OPTIONS))
     # With four hosts, each has one voter of a shard.
-    config = plan_deployment(world, create_hosts(4), directory.path, 5)
+    config = plan_deployment(world, create_hosts(4), directory.path, MANUAL_START_S)
     get_name = directory.read_plan().get_node_name
     host_names = [[get_name(n) for n in range(9) if config.node_hosts[n] == i] for i in range(4)]
     faults = []
     with ExitStack() as stack:
         hosts = [start_host(index) for index in range(4)]
-        # Hosts that are late for the planned time start the mission at second 0.
-        wait_until(lambda: read_host_time(directory, config.speed) is not None)
+        wait_for_hosts(config)
+        launch_mission(directory)
         launch_at = time.monotonic() - read_host_time(directory, config.speed)
         for index in range(4):
             wait_for_ack(index)
@@ -94,6 +102,7 @@ def test_promises_hold_while_hosts_are_killed_and_paused(tmp_path):
             for name in host_names[index]:
                 end_s = read_restart_time(name) if kind == "crash" else resume_s
                 faults.append({"kind": kind, "nodes": [name], "at_s": at_s, "end_s": end_s})
+        skip_to_time(directory, DURATION_S - 10)
         for process in hosts:
             process.communicate()
     run_command("collect", directory.path, "--output", tmp_path / "run")

@@ -1,0 +1,19 @@
+# Tests of real processes raced the wall clock
+
+CI failed `test_swarm_maps_a_generated_building_and_obeys_a_recall` on a commit where it had just passed: a scout ended 10.2 m from the entrance. The tests of drivers and of
+host faults failed on loaded hosts too. One cause was [in the product](../../runtime/bugs/kernels-compiled-in-flight.md). The other is that these missions began and ended by the wall clock,
+while a process's start and MuJoCo's physics follow the processor.
+
+| Test | It depended on | Now |
+|---|---|---|
+| MuJoCo's recall | Exploring by 45 s and landing by 84 s, which an idle host reached at 79 s | It waits for the distance, the explored share, every drone's confirmation and the landing, and then sends SIGINT. It also requires the page before any scout's first pose |
+| MuJoCo's end | | A short mission of its own ends at its duration, with exit code 0 and a clean audit |
+| Drivers beside `tilemesh node` | Starting within 30 s of `plan`, or the scout counts as restarted, and writing within 40 or 50 s | The planned launch is a day ahead. Once all have booted, the test reports second 0 to the air, as a host with an earlier clock would. After the awaited events it reports the end in the same way |
+| Radios without a transceiver, and the site example | Booting within 5 s | Their clocks start after the boots |
+| Host faults | Seven waits and a command's restart within 60 s | It launches and ends like the drivers' tests |
+
+To score an interrupted flight, `tilemesh mujoco` now writes `run.json` after Ctrl-C, as `tilemesh run` does.
+
+The MuJoCo test no longer bounds the time of the exploration and of the return, since a stalled physics makes mission time meaningless. The simulated tests of homing bound it.
+
+A first version waited for every node's telemetry before the launch, and hung: a host's nodes write none before second 0, and drivers without such a host exchange no frame while their clocks stand.

@@ -1,0 +1,63 @@
+"""Launches and ends a planned mission on events, so that a slow start costs it no time."""
+
+import socket
+
+from testbed.runtime.fakes import wait_until
+from tilemesh.runtime.deployment.air_server import AirReply, AirRequest
+from tilemesh.runtime.deployment.node_config import list_addresses, load_config
+from tilemesh.runtime.deployment.shared_clock import ClockReading
+from tilemesh.runtime.deployment.stream import Stream
+
+MANUAL_START_S = 86_400
+"""With this `--start-in`, only `launch_mission` starts the mission."""
+
+
+def wait_for_boots(directory, names, processes=()):
+    """Wait until the drivers of `names` have booted. Fail if one of the `Popen` objects ends."""
+
+    def have_booted():
+        assert [process.args for process in processes if process.poll() is not None] == []
+        return all(map(directory.read_final_telemetry, names))
+
+    wait_until(have_booted)
+
+
+def wait_for_hosts(config):
+    """A host listens on the TCP port of its lowest node once it has loaded its kernels."""
+
+    def is_listening(address):
+        with socket.socket() as connection:
+            return connection.connect_ex(address) == 0
+
+    addresses = [list_addresses(config)[config.node_hosts.index(n)] for n in set(config.node_hosts)]
+    wait_until(lambda: all(map(is_listening, addresses)))
+
+
+def launch_mission(directory, driver_names=(), processes=()):
+    wait_for_boots(directory, driver_names, processes)
+    skip_to_time(directory, 0.0)
+
+
+def skip_to_time(directory, mission_s):
+    """Tell the tablet's air, as a host that has started would, that it is `mission_s`.
+
+    That host may then end before it answers, so the tablet's telemetry is the confirmation.
+    """
+
+    def has_reached_time():
+        nonlocal stream
+        if stream.is_closed:
+            stream = open_stream()
+        stream.receive()
+        return any(r.t >= max(mission_s, 0.1) for r in directory.read_final_telemetry("tablet"))
+
+    def open_stream():
+        stream = Stream(socket.socket(), config.key, AirReply)
+        stream.socket.connect_ex(list_addresses(config)[0])
+        stream.send(AirRequest(is_awaited=False, clock=ClockReading(mission_s, True)))
+        return stream
+
+    config, _ = load_config(directory.path / "configs" / "tablet.json")
+    stream = open_stream()
+    wait_until(has_reached_time)
+    stream.close()
