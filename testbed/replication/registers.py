@@ -1,8 +1,9 @@
 """Tablets that edit markers through real holders, on a lossy network with random faults.
 
-python -m testbed.replication.registers FIRST_SEED SEED_COUNT [SORTIE_COUNT]
+python -m testbed.replication.registers FIRST_SEED SEED_COUNT [SORTIE_COUNT | recoveries]
 """
 
+import functools
 import heapq
 import itertools
 import math
@@ -17,7 +18,7 @@ from types import SimpleNamespace
 import msgspec
 
 from tilemesh.protocol.geometry import TileGrid
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import MissionPlan, Sortie
 from tilemesh.replication.registers.client import RegisterClient
 from tilemesh.replication.registers.holder import Holder
 from tilemesh.replication.registers.membership import Candidate
@@ -25,6 +26,8 @@ from tilemesh.replication.registers.writes import Registers
 from tilemesh.replication.storage.store import REGISTERS
 from tilemesh.viewer.annotation_file import Content, Settings
 from tilemesh.viewer.annotations import AnnotationStore, DeletedMarkerError
+from tilemesh.viewer.marker_numbers import TabletSlot
+from tilemesh.viewer.markers import derive_key
 from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 TABLET_IDS = (0, 2000)
@@ -76,8 +79,7 @@ class Tablet:
 
     def __init__(self, cluster, node_id, file):
         self.node_id, self.file, generator = node_id, file, cluster.random
-        self.store = AnnotationStore(Path(), None, generator.getrandbits(32), cluster.schedule)
-        self.store._file = file
+        self.store = cluster.open_store(node_id, file, generator.getrandbits(32))
         self.store._generator.seed(generator.random())
         self.client = RegisterClient(
             node_id,
@@ -100,6 +102,7 @@ class Cluster:
         self.schedule = SortieSchedule(closing_s=closing_s)
         self.random, self.plan, self.now = random.Random(seed), create_plan(replica_count), 0.0
         self.loss, self.isolated_ids, self.counts = loss, set(), Counter()
+        self.delay_s = 0.0
         self.costs = dict.fromkeys(self.plan.replica_ids, 1.0)
         self.holders, self.databases, self.lost_disk_ids = {}, {}, set()
         self.configurations = set()
@@ -108,6 +111,8 @@ class Cluster:
         """By write, when a tablet first reported it as saved."""
         self.confirmed_sorties = {}
         """By write, the sortie in which a tablet's file first called it saved."""
+        self.has_moved_markers = False
+        """Reads may then lack saved writes, as the operator has accepted."""
         self._messages, self._sequence, self._checked_times = [], itertools.count(), {}
         for node_id in self.plan.replica_ids:
             self.start_holder(node_id, self.create_database())
@@ -120,6 +125,13 @@ class Cluster:
         if original:
             original.backup(database)
         return database
+
+    def open_store(self, node_id, file, boot_id=None):
+        """Without `boot_id`, as `tilemesh view` does."""
+        tablet = TabletSlot(TABLET_IDS.index(node_id), len(TABLET_IDS))
+        store = AnnotationStore(Path(), None, boot_id, self.schedule, tablet)
+        store._file = file
+        return store
 
     def start_holder(self, node_id, database):
         context = SimpleNamespace(
@@ -134,10 +146,17 @@ class Cluster:
         )
         self.holders[node_id], self.databases[node_id] = Holder(context, self.now), database
 
-    def start_sortie(self, closing_s, files):
-        """New holders start empty, and each tablet restarts with its item of `files`."""
-        number, earlier_numbers, _ = self.schedule
-        self.schedule = SortieSchedule(number + 1, (*earlier_numbers, number), closing_s)
+    def start_sortie(self, closing_s, files, delay_s=0):
+        """New holders start empty, and each tablet restarts with its item of `files`.
+
+        All are switched on `delay_s` before the launch.
+        """
+        number, earlier_numbers, *_ = self.schedule
+        sortie = Sortie(number + 1, self.now + delay_s, earlier_numbers=(*earlier_numbers, number))
+        self.plan = create_plan(self.plan.replica_count, sortie=sortie)
+        self.schedule = SortieSchedule(
+            sortie.number, sortie.earlier_numbers, closing_s, sortie.start_s
+        )
         self.saved_times, self.configurations, self.lost_disk_ids = {}, set(), set()
         self._messages, self.isolated_ids = [], set()
         for node_id in self.plan.replica_ids:
@@ -162,7 +181,7 @@ class Cluster:
         self.counts["bytes"] += len(data := msgspec.msgpack.encode(message))
         while self._is_connected(source, destination) and self.random.random() >= self.loss:
             is_late = self.random.random() < self.loss / 10
-            at_s = self.now + self.random.uniform(0, 40 if is_late else 0.5)
+            at_s = self.now + self.delay_s + self.random.uniform(0, 40 if is_late else 0.5)
             copy = msgspec.msgpack.decode(data, type=type(message))
             heapq.heappush(self._messages, (at_s, next(self._sequence), source, destination, copy))
             if self.random.random() >= self.loss / 2:  # Otherwise it is duplicated.
@@ -195,7 +214,7 @@ class Cluster:
             self.saved_times.setdefault(writes[write_id], self.now)
         checked_at, self._checked_times[tablet] = self._checked_times.get(tablet, -1), read_at
         for write, saved_at in self.saved_times.items():
-            if checked_at <= saved_at < read_at:
+            if checked_at <= saved_at < read_at and not self.has_moved_markers:
                 siblings = tablet.client.registers.get_siblings(write.key).values()
                 assert any(w == write or w.supersedes(write) for w in siblings), "incomplete read"
 
@@ -236,6 +255,9 @@ class _Workload:
         """By text, the writes that have stored it, and those whose author has replaced it."""
         self._number_keys, self._revision_texts, self._creations = {}, {}, []
         self._old_databases, self._old_files = {}, [_MemoryFile()]
+        self._key_ids, self._key_numbers, self._first_numbers = {}, {}, {}
+        self._unrelated_keys = set()
+        """Of the markers that a client has added on two disks, without naming the number."""
 
     def write_marker(self):
         store = self.random.choice(self.cluster.tablets).store
@@ -246,8 +268,7 @@ class _Workload:
             if action == "retry" and self._creations:
                 text = self.random.choice(self._creations[-3:])
             self._creations.append(text)
-            with suppress(DeletedMarkerError):
-                store.add_marker(self.cluster.now, 0, (1, 1, 0), "victim", text, text)
+            self._add_marker(store, text)
         else:
             marker = self.random.choice(markers[-3:])
             replaced_texts = [version.text for version in marker.list_versions()]
@@ -262,13 +283,52 @@ class _Workload:
         for replaced_text in replaced_texts:
             self.replacing_writes.setdefault(replaced_text, set()).update(writes)
 
+    def _add_marker(self, store, text):
+        """Half of the repetitions name the number of the first attempt, as the page's do."""
+        key, is_named = derive_key(text), self.random.random() < 0.5
+        number = self._first_numbers.get(key) if is_named else None
+        is_new = not any(write.key == key for write in store.read_writes().values())
+        with suppress(DeletedMarkerError):
+            marker = store.add_marker(
+                self.cluster.now, 0, (1, 1, 0), "victim", text, text, number=number
+            )
+            if is_new and self._first_numbers.setdefault(key, marker.number) != marker.number:
+                self._unrelated_keys.add(key)
+
+    def add_viewed_markers(self):
+        """Between sorties, each tablet takes markers without a node."""
+        for tablet in self.cluster.tablets[: len(TABLET_IDS)]:
+            if tablet.client.state.read_at >= self.cluster.schedule.closing_s:
+                store = self.cluster.open_store(tablet.node_id, tablet.file)
+                for index in range(self.random.randrange(3)):
+                    self._add_marker(store, f"<{self.cluster.now} {tablet.node_id} {index}>")
+                    self.cluster.counts["viewed"] += 1
+        self.check_identities()
+
+    def move_markers(self):
+        """Approve each recovery that a tablet offers."""
+        for tablet in self.cluster.tablets:
+            recovery_id = tablet.client.recovery_id
+            if recovery_id is not None and recovery_id not in tablet.client.approved_ids:
+                tablet.store.add_recovery_id(recovery_id, replaces_holders=True)
+                tablet.client.approved_ids = tablet.store.read_recovery_ids()
+                self.cluster.has_moved_markers = True
+                self.cluster.counts["recoveries"] += 1
+
     def check_identities(self):
-        """No number names two markers, and no revision two states of one."""
+        """No id or number names two markers, and no revision two states of one.
+
+        A marker keeps its id, and once it is saved also its number.
+        """
         for tablet in self.cluster.tablets:
             for entry in tablet.store._list_entries(tablet.file.content):
                 for number in entry.ids:
                     assert self._number_keys.setdefault(number, entry.key) == entry.key, "number"
                 if marker := entry.marker:
+                    assert self._key_ids.setdefault(entry.key, marker.id) == marker.id, "other id"
+                    if marker.is_saved and marker.number and entry.key not in self._unrelated_keys:
+                        number = self._key_numbers.setdefault(entry.key, marker.number)
+                        assert number == marker.number, "other number"
                     texts = {version.text for version in marker.list_versions()}
                     name = entry.key, marker.revision
                     assert self._revision_texts.setdefault(name, texts) == texts, "revision"
@@ -291,7 +351,7 @@ class _Workload:
             for tablet in self.cluster.tablets[: len(TABLET_IDS)]
         ]
         self._old_databases = {}
-        self.cluster.start_sortie(closing_s, files)
+        self.cluster.start_sortie(closing_s, files, self.random.choice((0, 10)))
 
     def inject_fault(self, kind=None):
         cluster, generator = self.cluster, self.random
@@ -381,6 +441,7 @@ def run_random_incident(seed, sortie_count=3):
     for _ in range(sortie_count - 1):
         duration_s = _CLOSING_DELAY_S + cluster.random.randint(-5, 30)
         workload.run_for(duration_s, cluster.random.choice((0.01, 0.05, 0.2)))
+        workload.add_viewed_markers()
         workload.start_sortie(cluster.now + _CLOSING_DELAY_S)
     workload.run_for(_CLOSING_DELAY_S, 0.05)
     cluster.isolated_ids = set()
@@ -391,13 +452,36 @@ def run_random_incident(seed, sortie_count=3):
     return cluster.counts
 
 
+def run_random_recoveries(seed):
+    """Tablets lose their disks in long partitions, and the operator moves the markers."""
+    workload = _Workload(cluster := Cluster(seed))
+    workload.run_for(30, 0)
+    for _ in range(3):
+        workload.inject_fault("partition")
+        index = cluster.random.randrange(len(TABLET_IDS))
+        if cluster.random.random() < 0.5:  # The tablet hears no holder and no other tablet.
+            members = cluster.tablets[index].client.configurations[-1].members
+            cluster.isolated_ids = {*members, TABLET_IDS[1 - index]}
+        cluster.restart_tablet(index)
+        for _ in range(20):
+            workload.run_for(5, 0)
+            workload.move_markers()
+    cluster.isolated_ids = set()
+    workload.run_for(30, 0)
+    return cluster.counts
+
+
 def main():
-    first_seed, seed_count, *sortie_count = map(int, sys.argv[1:])
-    run_seed = run_random_incident if sortie_count else run_random_mission
+    first_seed, seed_count = map(int, sys.argv[1:3])
+    run_seed = run_random_mission
+    if sys.argv[3:] == ["recoveries"]:
+        run_seed = run_random_recoveries
+    elif sys.argv[3:]:
+        run_seed = functools.partial(run_random_incident, sortie_count=int(sys.argv[3]))
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
         try:
-            counts += run_seed(seed, *sortie_count)
+            counts += run_seed(seed)
         except AssertionError as error:
             counts["failures"] += 1
             print(f"seed {seed}: {error}")

@@ -10,6 +10,7 @@ from testbed.replication.registers import (
     create_plan,
     run_random_incident,
     run_random_mission,
+    run_random_recoveries,
 )
 from tilemesh.replication.registers import client
 from tilemesh.replication.registers.membership import (
@@ -21,8 +22,9 @@ from tilemesh.replication.registers.membership import (
 from tilemesh.replication.registers.messages import Configuration, HolderAnnouncement
 from tilemesh.replication.registers.session import Session
 from tilemesh.replication.registers.writes import Namespace, Registers, Write
-from tilemesh.viewer import annotations
+from tilemesh.viewer import annotations, number_agreement
 from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.marker_numbers import BlockSequence
 from tilemesh.viewer.sortie_coverage import SortieCoverage, SortieSchedule
 
 
@@ -98,6 +100,73 @@ def test_search_over_sorties_finds_a_mutation(name, monkeypatch):
     monkeypatch.setattr(*SORTIE_MUTATIONS[name])
     with pytest.raises(AssertionError, match="missed sortie"):
         list(map(run_random_incident, range(40)))
+
+
+def test_no_number_is_repeated_or_changed_after_recoveries():
+    assert sum(map(run_random_recoveries, range(3)), Counter())["recoveries"]
+
+
+def test_search_over_recoveries_finds_that_no_blocks_are_skipped(monkeypatch):
+    monkeypatch.setattr(BlockSequence, "skip_blocks", lambda *_: None)
+    with pytest.raises(AssertionError, match="number"):
+        list(map(run_random_recoveries, range(20)))
+
+
+def test_search_finds_a_number_that_is_final_without_agreement(monkeypatch):
+    monkeypatch.setattr(annotations, "FIRST_ROUND", number_agreement.FINAL_ROUND)
+    with pytest.raises(AssertionError, match="other number"):
+        list(map(run_random_mission, range(20)))
+
+
+@pytest.mark.parametrize("delay_s", [0, 30])
+@pytest.mark.parametrize("isolated_ids", [set(), {0}])
+def test_later_sortie_saves_markers_without_two_holders_that_never_answer(delay_s, isolated_ids):
+    cluster = Cluster(1, replica_count=5)
+    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets], delay_s)
+    del cluster.holders[1], cluster.holders[4]
+    cluster.isolated_ids = isolated_ids
+    add_marker(cluster, "trapped", index=1)
+    cluster.run_for(delay_s)
+    assert list_markers(cluster, 1) == [("trapped", False)]
+    cluster.run_for(15)
+    assert list_markers(cluster, 1) == [("trapped", True)]
+
+
+def test_holder_that_restarts_after_the_launch_of_a_later_sortie_completes_no_read():
+    cluster = Cluster(1, replica_count=3, loss=0)
+    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets])
+    cluster.isolated_ids = {3, 2000}
+    add_marker(cluster, "trapped")
+    cluster.run_for(3)
+    assert list_markers(cluster) == [("trapped", True)]
+    cluster.restart_tablet(0)
+    cluster.start_holder(1, cluster.create_database())
+    cluster.isolated_ids = {2, 2000}
+    cluster.run_for(60)
+    assert not has_read(cluster)
+
+
+@pytest.mark.parametrize("round_trip_s", [6, 7])
+def test_lost_holder_is_replaced_over_slow_paths(round_trip_s):
+    cluster = Cluster(1, loss=0)
+    cluster.run_for(25)
+    cluster.delay_s = round_trip_s / 2 - 0.25
+    del cluster.holders[lost_id := get_members(cluster)[0]]
+    cluster.run_for(120)
+    (configuration,) = cluster.tablets[0].client.configurations
+    assert lost_id not in configuration.members
+
+
+def test_lost_frames_void_no_offer_of_a_recovery():
+    cluster = Cluster(1, replica_count=5, loss=0)
+    cluster.run_for(20)
+    del cluster.holders[1], cluster.holders[2], cluster.holders[3]
+    cluster.run_for(90)
+    recovery_id, cluster.isolated_ids = cluster.tablets[0].client.recovery_id, {4}
+    cluster.run_for(14)
+    cluster.isolated_ids = set()
+    cluster.run_for(8)
+    assert cluster.tablets[0].client.recovery_id == recovery_id is not None
 
 
 def test_wiped_holders_do_not_complete_a_read():

@@ -16,7 +16,9 @@ _MissionTime = Annotated[
 ]
 _Tablet = Annotated[
     int | None,
-    typer.Option(metavar="N", help="The tablet's number; by default the lowest surviving one."),
+    typer.Option(
+        metavar="N", help="The tablet's number; by default the lowest that ran to the end."
+    ),
 ]
 
 

@@ -49,7 +49,7 @@ class Settings(msgspec.Struct):
 
     recovery_ids: list[int] = []
     min_id: int = 0
-    """Every new marker number exceeds it."""
+    """Every number that is issued without a quorum exceeds it."""
     saved_ids: frozenset[bytes] = frozenset()
     """Of the writes that a quorum has confirmed."""
     number_pool: NumberPool = msgspec.field(default_factory=NumberPool)

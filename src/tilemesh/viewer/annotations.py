@@ -14,27 +14,33 @@ from typing import Any, Final, NamedTuple
 import msgspec
 
 from tilemesh.nodes.flight_orders import ORDER_KEY, read_stored_order
-from tilemesh.nodes.tablet.people import SORTIE_NUMBER_COUNT
 from tilemesh.protocol.flight_order import IssuedOrder
 from tilemesh.protocol.geometry import Vector
-from tilemesh.replication.registers.writes import Write, Writer
+from tilemesh.replication.registers.writes import Registers, Write, Writer
 from tilemesh.runtime.node_files import ANNOTATIONS_NAME
-from tilemesh.viewer import markers
+from tilemesh.viewer import markers, number_agreement
 from tilemesh.viewer.annotation_file import AnnotationFile, Content
 from tilemesh.viewer.findings import decisions
 from tilemesh.viewer.findings.catalog import Entry
 from tilemesh.viewer.findings.records import FindingState
 from tilemesh.viewer.georeference import Georeference
-from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
+from tilemesh.viewer.marker_numbers import BlockSequence, NumberPool, TabletSlot
 from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
+from tilemesh.viewer.number_agreement import FINAL_ROUND, FIRST_ROUND, Vote
 from tilemesh.viewer.priority_register import REGION_KEY, decode_regions, encode_region
-from tilemesh.viewer.site_register import SITE_KEY, encode_georeference, list_georeferences
+from tilemesh.viewer.site_register import (
+    SITE_KEY,
+    encode_georeference,
+    find_change_time,
+    list_georeferences,
+)
 from tilemesh.viewer.sortie_coverage import SortieSchedule, select_confirmable_ids
 
 MAX_MARKER_COUNT: Final = 1000
 DATABASE_NAME: Final = ANNOTATIONS_NAME
 _REVISION_SKIP_RANGE: Final = (1000, 2**22)
 _ONLY_SORTIE: Final = SortieSchedule()
+_ONLY_TABLET: Final = TabletSlot()
 
 
 class MarkerList(NamedTuple):
@@ -52,14 +58,14 @@ class MarkerList(NamedTuple):
 
 class RevisionConflictError(Exception):
     def __init__(self, reason: str, marker: Marker, earlier_texts: list[str]) -> None:
-        super().__init__(f"marker {marker.id} has {reason}")
+        super().__init__(f"marker {marker.number or marker.id} has {reason}")
         self.marker = marker
         self.earlier_texts = earlier_texts
         """Of the revisions after the request's, as far as this process has replaced them."""
 
 
 class AmbiguousIdError(Exception):
-    """Two tablets gave the id to different markers, so a request may mean either."""
+    """Two markers have the number, so a request may mean either."""
 
 
 class DeletedMarkerError(Exception):
@@ -87,6 +93,7 @@ class AnnotationStore:
         mission_id: str | None = None,
         boot_id: int | None = None,
         schedule: SortieSchedule = _ONLY_SORTIE,
+        tablet: TabletSlot = _ONLY_TABLET,
     ) -> None:
         """Every method raises `ForeignDataError` if the file is not of `mission_id`.
 
@@ -96,6 +103,7 @@ class AnnotationStore:
         self.directory = tablet_directory
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
         self._boot_id, self._schedule = boot_id, schedule
+        self._blocks = BlockSequence(schedule.number, tablet)
         self._generator = random.Random()
         self._writer = Writer(self._generator)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
@@ -133,17 +141,25 @@ class AnnotationStore:
         text: str,
         idempotency_key: str | None = None,
         author: str = "",
+        *,
+        number: int | None = None,
+        can_issue_number: bool = True,
     ) -> Marker:
-        """If a marker was already added with `idempotency_key`, return it unchanged."""
+        """If a marker was already added with `idempotency_key`, return it unchanged.
+
+        `number` is the one that an earlier attempt got. It is ignored if another marker has it.
+        """
         key = markers.derive_key(idempotency_key or secrets.token_hex())
         with self._file.edit_content() as content:
             if not content.registers.get_siblings(key):
                 if sum(bool(e.marker) for e in self._list_entries(content)) >= MAX_MARKER_COUNT:
                     raise ValueError(f"the limit of {MAX_MARKER_COUNT} markers is reached")
                 fields, unix_s = MarkerContent(floor, position, kind, text), int(time.time())
-                numbers = (number,) if (number := self._issue_number(content)) else ()
+                if number is None or _is_number_taken(content.registers, number, key):
+                    number = self._issue_number(content) if can_issue_number else None
+                numbers, tablet = (number,) if number else (), self._blocks.tablet.number
                 value = markers.encode_value(
-                    MarkerValue(fields, numbers, t, unix_s, unix_s, author)
+                    MarkerValue(fields, numbers, t, unix_s, unix_s, author, tablet=tablet)
                 )
                 version = markers.derive_creation_version(fields)
                 content.registers.merge_write(Write(key, version, value))
@@ -167,20 +183,22 @@ class AnnotationStore:
     def delete_marker(
         self, marker_id: int, revision: int | None = None, *, resolves_conflicts: bool = False
     ) -> list[Write]:
-        """Return the writes that delete it, also if they are earlier ones."""
+        """Return the writes that delete it, also earlier ones, or [] if it is unknown."""
         return self._replace_marker(marker_id, revision, resolves_conflicts, "", None)
 
     def are_saved(self, writes: Iterable[Write]) -> bool:
         """A write that the file has lost is not saved, even if all that the file has is."""
         content = self._file.read_content()
         saved_ids = self._get_saved_ids(content)
-        return all(
-            any(
-                write_id in saved_ids and (other == write or other.supersedes(write))
-                for write_id, other in content.registers.get_siblings(write.key).items()
-            )
-            for write in writes
-        )
+        return all(_find_successor_ids(content.registers, write) & saved_ids for write in writes)
+
+    def has_writes(self, writes: Iterable[Write]) -> bool:
+        registers = self._file.read_content().registers
+        return all(_find_successor_ids(registers, write) for write in writes)
+
+    def has_covered_sortie(self, number: int) -> bool:
+        """Return whether the file is known to have all writes that were saved in that sortie."""
+        return number in self._file.read_content().settings.coverage.covered_numbers
 
     def read_writes(self) -> dict[bytes, Write]:
         return self._file.read_content().registers.writes
@@ -198,6 +216,16 @@ class AnnotationStore:
             with self._file.edit_content() as content:
                 self._merge_content(content, writes, saved_ids, read_at)
         return content.registers.writes
+
+    def merge_store(self, source: "AnnotationStore") -> None:
+        """Add the writes of another disk of the site, with what it has proved of them."""
+        registers, settings, _ = source._file.read_content()
+        with self._file.edit_content() as content:
+            for write in registers.writes.values():
+                content.registers.merge_write(write)
+            saved_ids = content.settings.saved_ids | settings.saved_ids
+            content.settings.saved_ids = saved_ids.intersection(content.registers.writes)
+            content.settings.coverage.merge_coverage(settings.coverage)
 
     def read_priority_region(self) -> PriorityRegion | None:
         record = self.read_priority_record()
@@ -223,6 +251,9 @@ class AnnotationStore:
 
     def read_georeferences(self) -> list[Georeference | None]:
         return list_georeferences(self._file.read_content().registers)
+
+    def read_georeference_time(self) -> float | None:
+        return find_change_time(self._file.read_content().registers)
 
     def write_georeference(self, t: float, georeference: Georeference | None) -> Write:
         value = encode_georeference(t, georeference)
@@ -252,8 +283,10 @@ class AnnotationStore:
     def read_recovery_ids(self) -> list[int]:
         return self._file.read_content().settings.recovery_ids
 
-    def add_recovery_id(self, recovery_id: int) -> None:
+    def add_recovery_id(self, recovery_id: int, *, replaces_holders: bool = False) -> None:
         with self._file.edit_content() as content:
+            if replaces_holders and recovery_id not in content.settings.recovery_ids:
+                self._blocks.skip_blocks(content.registers, self._generator)
             content.settings.recovery_ids = sorted({*content.settings.recovery_ids, recovery_id})
 
     def _list_missing_sorties(self, content: Content) -> list[int]:
@@ -287,8 +320,8 @@ class AnnotationStore:
 
     def _issue_number(self, content: Content) -> int | None:
         if self._boot_id is None:
-            return max(content.settings.min_id, find_last_number(content.registers)) + 1
-        return self._get_number_pool(content).pop_number()
+            return self._blocks.find_unused_number(content.registers, content.settings.min_id)
+        return self._get_number_pool(content).pop_number(content.registers)
 
     def _merge_content(
         self, content: Content, writes: list[Write], saved_ids: Set[bytes], read_at: float
@@ -297,28 +330,42 @@ class AnnotationStore:
         registers, settings = content.registers, content.settings
         previous = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
         for write in writes:
-            markers.merge_write(registers, write)
+            registers.merge_write(write)
         confirmed_ids = select_confirmable_ids(registers, self._schedule.number, saved_ids)
         settings.saved_ids = settings.saved_ids.union(confirmed_ids).intersection(registers.writes)
         if self._boot_id is not None:
             settings.coverage.exchange_certificates(self._schedule, registers, saved_ids, read_at)
-            self._get_number_pool(content).settle_claims(registers, saved_ids)
-        unnumbered_count = self._number_markers(content)
-        if self._boot_id is not None and read_at > -math.inf:
-            pool = self._get_number_pool(content)
-            min_number = max(settings.min_id, SORTIE_NUMBER_COUNT * self._schedule.number)
-            pool.claim_blocks(registers, unnumbered_count, min_number, self._generator)
+            (pool := self._get_number_pool(content)).settle_claims(registers, saved_ids)
+            if read_at > -math.inf:
+                unnumbered_count = self._number_markers(content)
+                pool.claim_blocks(registers, unnumbered_count, self._blocks, self._generator)
         current = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
         return current != previous
 
     def _number_markers(self, content: Content) -> int:
-        """Return how many markers remain without a number."""
-        keys = [e.key for e in self._list_entries(content) if e.marker and not e.marker.number]
-        for index, key in enumerate(keys):
-            if (number := self._issue_number(content)) is None:
-                return len(keys) - index
-            content.registers.merge_write(markers.create_number_write(key, number))
-        return 0
+        """Make saved markers' numbers final, and return how many markers await one of this boot.
+
+        A marker of an earlier sortie may have a final number that only that sortie's holders had.
+        """
+        registers, unnumbered_count = content.registers, 0
+        min_t = self._schedule.start_s if self._list_missing_sorties(content) else -math.inf
+        for key, value, _, is_saved, marker in self._list_entries(content):
+            votes, vote = number_agreement.list_votes(registers, key), None
+            if not marker or (votes and votes[0].round_index == FINAL_ROUND):
+                continue
+            if marker.number:
+                vote = Vote(FINAL_ROUND, False, marker.number) if is_saved else None
+            elif value.t < min_t:
+                continue
+            elif votes:
+                number_agreement.advance_round(registers, key, content.settings.saved_ids)
+            elif value.tablet in (None, self._blocks.tablet.number):
+                number = self._issue_number(content)
+                vote = Vote(FIRST_ROUND, False, number) if number else None
+                unnumbered_count += not number
+            if vote:
+                registers.merge_write(number_agreement.create_number_write(key, vote))
+        return unnumbered_count
 
     def _replace_marker(
         self,
@@ -332,7 +379,7 @@ class AnnotationStore:
         with self._file.edit_content() as content:
             if marker_id in markers.find_ambiguous_ids(content.registers):
                 raise AmbiguousIdError(
-                    f"two markers were given the id {marker_id}; list them again for their new ids"
+                    f"two markers have had the id {marker_id}; list them again for their own ids"
                 )
             entry = self._find_entry(content, marker_id)
             if not (entry and entry.marker and entry.value.content):
@@ -368,3 +415,14 @@ class AnnotationStore:
         if marker.conflicts and (revision is None or not resolves_conflicts):
             reason = "concurrent versions; to replace all, send its revision and resolves_conflicts"
             raise RevisionConflictError(reason, marker, [])
+
+
+def _find_successor_ids(registers: Registers, write: Write) -> set[bytes]:
+    """Return the ids of the stored writes that equal or supersede `write`."""
+    siblings = registers.get_siblings(write.key)
+    return {i for i, other in siblings.items() if other == write or other.supersedes(write)}
+
+
+def _is_number_taken(registers: Registers, number: int, marker_key: bytes) -> bool:
+    issued = markers.list_issued_numbers(registers)
+    return any(other == number and name != marker_key[1:] for other, name in issued)

@@ -22,6 +22,8 @@ from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, select_tablet
 
 MAX_MARKERS_AGE_S: Final = 20.0
+MAX_RECORD_AGE_S: Final = 5.0
+"""A running tablet stores a status every second."""
 _INDEX_ERROR_CODES: Final = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _NO_INODE: Final = -1
 """Makes each read try to open the file in place of its copy."""
@@ -81,16 +83,21 @@ class Snapshot:
 def find_tablet_directory(run_directory: Path, tablet: int | None = None) -> Path:
     """Raises ValueError unless `run_directory` holds a map that this release can decode.
 
-    `tablet` is a tablet's number; None selects the lowest one that has its disk.
+    `tablet` is a tablet's number; None selects the lowest one that ran to the end.
     """
     directory = RunDirectory(run_directory)
-    name = (
-        select_tablet(directory, tablet) if (directory.path / "plan.json").exists() else TABLET_NAME
-    )
+    name = TABLET_NAME
+    if (directory.path / "plan.json").exists():
+        name = select_tablet(directory, tablet)
+        if tablet is None:
+            times = read_last_status_times(directory)
+            name = next(
+                (n for n in times if times[n] >= max(times.values()) - MAX_RECORD_AGE_S), name
+            )
     path = directory.get_database_path(name)
     if not path.is_file():
         raise ValueError(f"{run_directory} is not a run directory: {path} is missing")
-    if directory.is_remote(name) and not _has_status(path):
+    if directory.is_remote(name) and _read_last_status_time(path) is None:
         raise ValueError(
             f"{run_directory} has only the tablet's launch disk: it has not started, or runs on "
             "another host. Use that host's directory, or `collect` them all"
@@ -107,11 +114,20 @@ def _has_stale_markers(status: SwarmStatus) -> bool:
     return end_s - status.markers_read_at > MAX_MARKERS_AGE_S
 
 
-def _has_status(path: Path) -> bool:
+def read_last_status_times(directory: RunDirectory) -> dict[str, float]:
+    """Return the time of each tablet's last status, by name and in the order of their numbers."""
+    plan = directory.read_plan()
+    paths = {name: directory.get_database_path(name) for name in plan.list_names(plan.tablet_ids)}
+    times = {name: _read_last_status_time(path) for name, path in paths.items() if path.is_file()}
+    return {name: t for name, t in times.items() if t is not None}
+
+
+def _read_last_status_time(path: Path) -> float | None:
     """A launch disk has none."""
     with suppress(*DATABASE_ERRORS), closing(connect_read_only(path)) as database:
-        return TabletStore(database).read_status() is not None
-    return False
+        if status := TabletStore(database).read_status():
+            return status.t
+    return None
 
 
 class MapArchive:
@@ -126,6 +142,10 @@ class MapArchive:
         self._applied_count = 0
         self._last_status: SwarmStatus | None = None
         self._is_superseded = False
+        self.lacks_other_markers = False
+        """Another tablet of the finished run may have markers that this one never got."""
+        self.min_end_s = 0.0
+        """Until when another tablet has recorded the finished run, if this one stopped earlier."""
         try:
             try:
                 self._open_database()
@@ -153,7 +173,9 @@ class MapArchive:
                 )
             last_status = self._last_status
             end_s = max(
-                self._views[-1].t if self._views else 0.0, last_status.t if last_status else 0.0
+                self._views[-1].t if self._views else 0.0,
+                last_status.t if last_status else 0.0,
+                self.min_end_s,
             )
             status = last_status if at_s >= end_s else self._store.read_status(at_s)
             self._apply_views(bisect.bisect_right(self._views, at_s, key=lambda view: view.t))
@@ -162,7 +184,8 @@ class MapArchive:
                 self._newest_views,
                 status,
                 is_fetching_markers=bool(last_status and end_s < last_status.marker_deadline_s),
-                has_stale_markers=bool(last_status and _has_stale_markers(last_status)),
+                has_stale_markers=self.lacks_other_markers
+                or bool(last_status and _has_stale_markers(last_status)),
                 lacks_damaged_views=self._lacks_damaged_views(),
             )
 

@@ -3,7 +3,7 @@
 from typing import Final
 
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
-from tilemesh.viewer.archive import Snapshot
+from tilemesh.viewer.archive import MAX_RECORD_AGE_S, Snapshot
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes
@@ -15,8 +15,6 @@ from tilemesh.viewer.uncertainty import compute_floor_uncertainty
 MAX_CHANGE_COUNT: Final = 3
 _MIN_GROWTH_DELAY_S: Final = 45.0
 """Scouts take about this long to map one collapse."""
-_MAX_RECORD_AGE_S: Final = 5.0
-"""A running tablet stores a status every second."""
 _CHANGE_TEXTS: Final = {
     "gone": "mapped surface are gone",
     "debris": "new debris",
@@ -28,7 +26,7 @@ def find_gap_start(snapshot: Snapshot) -> float | None:
     """Return the time of the last record, if the tablet has none from shortly before `t`."""
     records = filter(None, (snapshot.status, *snapshot.views.values()))
     record_s = max((record.t for record in records), default=0.0)
-    return round(record_s, 1) if snapshot.t - record_s > _MAX_RECORD_AGE_S else None
+    return round(record_s, 1) if snapshot.t - record_s > MAX_RECORD_AGE_S else None
 
 
 def list_record_warnings(snapshot: Snapshot) -> list[str]:

@@ -1,5 +1,6 @@
 """Merges the markers of all hosts that ran the tablet, and their copies on replicas."""
 
+import itertools
 import shutil
 from collections.abc import Iterator, Sequence
 from contextlib import closing, suppress
@@ -23,8 +24,18 @@ def collect_markers(source_paths: Sequence[Path], output_directory: Path) -> Non
     """Where the order of two hosts' writes is unknown, both stay as versions."""
     output, sources = RunDirectory(output_directory), list(map(RunDirectory, sorted(source_paths)))
     plan = output.read_plan()
-    for name in plan.list_names(plan.tablet_ids):
+    names = plan.list_names(plan.tablet_ids)
+    for name in names:
         _collect_tablet_markers(sources, output, name)
+    merge_tablet_markers([output.get_node_directory(name) for name in names], plan.mission_id)
+
+
+def merge_tablet_markers(tablet_directories: Sequence[Path], mission_id: str) -> None:
+    """Give each tablet that has a directory the writes of all."""
+    stores = [AnnotationStore(path, mission_id) for path in tablet_directories if path.is_dir()]
+    for source, destination in itertools.permutations(stores, 2):
+        if source.read_writes():
+            destination.merge_store(source)
 
 
 def _collect_tablet_markers(sources: list[RunDirectory], output: RunDirectory, name: str) -> None:

@@ -11,6 +11,7 @@ from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.protocol.hardware import Node
 from tilemesh.viewer.annotations import AnnotationStore
+from tilemesh.viewer.marker_numbers import TabletSlot
 from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 _INTERVAL_S: Final = 0.25
@@ -19,8 +20,11 @@ _logger = logging.getLogger(__name__)
 
 def open_annotations(directory: Path, node_state: OperatorState) -> AnnotationStore:
     sortie = node_state.sortie
-    schedule = SortieSchedule(sortie.number, sortie.earlier_numbers, node_state.closing_s)
-    return AnnotationStore(directory, node_state.mission_id, node_state.boot_id, schedule)
+    schedule = SortieSchedule(
+        sortie.number, sortie.earlier_numbers, node_state.closing_s, sortie.start_s
+    )
+    tablet = TabletSlot(node_state.tablet_number, node_state.tablet_count)
+    return AnnotationStore(directory, node_state.mission_id, node_state.boot_id, schedule, tablet)
 
 
 def exchange_writes(annotations: AnnotationStore, node_state: OperatorState) -> None:

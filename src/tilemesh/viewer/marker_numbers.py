@@ -1,25 +1,86 @@
-"""Short marker numbers that no two boots or tablets share.
+"""Short marker numbers that no two boots, tablets or sorties share.
 
-A boot claims a block of numbers by a write that supersedes nothing. Once that write is saved, the
-tablet has read a quorum after storing it there. Of two claims of one block, at least one therefore
-sees the other, and a boot uses a block only if its claim is the sole sibling. A disk may be an old
-copy, so no boot uses the blocks of an earlier one. A sortie's holders start empty, and cannot show
-the claims of earlier ones, so each sortie has a range of its own.
+Each sortie has its own sequence of blocks, which its tablets own in turn. So no knowledge of
+another tablet or sortie is needed. Among the boots of one tablet, a boot claims a block by a write
+that supersedes nothing. Once that write is saved, the tablet has read a quorum after storing it
+there. Of two claims of one block, at least one therefore sees the other, and a boot uses a block
+only if its claim is the sole sibling. A disk may be an old copy, so no boot uses the blocks of an
+earlier one.
 """
 
+import itertools
 import random
-from collections.abc import Set
-from typing import Final
+from collections.abc import Iterator, Set
+from typing import Final, NamedTuple
 
 import msgspec
 
+from tilemesh.nodes.tablet.people import SORTIE_NUMBER_COUNT
 from tilemesh.replication.registers.writes import Namespace, Registers, Write
 from tilemesh.viewer.markers import list_issued_numbers
 
 _BLOCK_SIZE: Final = 10
+_RANGE_BLOCK_COUNT: Final = SORTIE_NUMBER_COUNT // _BLOCK_SIZE
+_RANGE_STRIDE: Final = 100 * _RANGE_BLOCK_COUNT
+"""In blocks. Sortie 2 has the numbers 2,001 to 3,000, then those from 102,001, and so on."""
+_RECOVERY_SKIP_RANGE: Final = (_RANGE_BLOCK_COUNT, 9 * _RANGE_BLOCK_COUNT)
 _RESERVE_COUNT: Final = 20
 """A tablet that loses contact can still issue at least this many numbers."""
 _INDEX_BYTES: Final = 4
+
+
+class TabletSlot(NamedTuple):
+    """One of a site's tablets."""
+
+    number: int = 0
+    tablet_count: int = 1
+
+
+class BlockSequence(NamedTuple):
+    """The blocks of one sortie, as one tablet uses them."""
+
+    sortie_number: int
+    tablet: TabletSlot
+
+    def iterate_unused_blocks(self, registers: Registers) -> Iterator[int]:
+        """Yield the tablet's blocks that follow all claimed and issued numbers of the sortie."""
+        start_index = self._find_next_index(registers)
+        start_index += (self.tablet.number - start_index) % self.tablet.tablet_count
+        return map(self._get_block, itertools.count(start_index, self.tablet.tablet_count))
+
+    def find_unused_number(self, registers: Registers, min_number: int) -> int:
+        """Return a number above `min_number`, for a file that no node replicates."""
+        last_number = max(self._find_last_number(registers), min_number)
+        if last_number % _BLOCK_SIZE and self._has_number(last_number):
+            index = self._get_index(last_number // _BLOCK_SIZE)
+            if index % self.tablet.tablet_count == self.tablet.number:
+                return last_number + 1
+        starts = (block * _BLOCK_SIZE for block in self.iterate_unused_blocks(registers))
+        return next(start for start in starts if start >= min_number) + 1
+
+    def skip_blocks(self, registers: Registers, generator: random.Random) -> None:
+        """Make all tablets continue far beyond the claims that only lost holders may have."""
+        index = self._find_next_index(registers) + generator.randrange(*_RECOVERY_SKIP_RANGE)
+        registers.merge_write(Write(_get_block_key(self._get_block(index)), (), b""))
+
+    def _find_next_index(self, registers: Registers) -> int:
+        last_number = self._find_last_number(registers)
+        return self._get_index((last_number - 1) // _BLOCK_SIZE) + 1 if last_number else 0
+
+    def _find_last_number(self, registers: Registers) -> int:
+        return max(filter(self._has_number, _list_used_numbers(registers)), default=0)
+
+    def _has_number(self, number: int) -> bool:
+        offset = (number - 1) // _BLOCK_SIZE - self._get_block(0)
+        return offset >= 0 and offset % _RANGE_STRIDE < _RANGE_BLOCK_COUNT
+
+    def _get_block(self, index: int) -> int:
+        range_index, offset = divmod(index, _RANGE_BLOCK_COUNT)
+        return range_index * _RANGE_STRIDE + self.sortie_number * _RANGE_BLOCK_COUNT + offset
+
+    def _get_index(self, block: int) -> int:
+        range_index, offset = divmod(block - self._get_block(0), _RANGE_STRIDE)
+        return range_index * _RANGE_BLOCK_COUNT + offset
 
 
 class NumberPool(msgspec.Struct):
@@ -30,8 +91,13 @@ class NumberPool(msgspec.Struct):
     has_first_block: bool = False
     """This holds for at most one boot of one tablet."""
 
-    def pop_number(self) -> int | None:
-        numbers, self.free_numbers = self.free_numbers, self.free_numbers[1:]
+    def pop_number(self, registers: Registers) -> int | None:
+        """Skip the numbers that a client or an earlier release has given to a marker."""
+        if not self.free_numbers:
+            return None
+        issued_numbers = {number for number, _ in list_issued_numbers(registers)}
+        numbers = tuple(number for number in self.free_numbers if number not in issued_numbers)
+        self.free_numbers = numbers[1:]
         return numbers[0] if numbers else None
 
     def settle_claims(self, registers: Registers, saved_ids: Set[bytes]) -> None:
@@ -50,19 +116,23 @@ class NumberPool(msgspec.Struct):
         self.claimed_blocks = tuple(open_blocks)
 
     def claim_blocks(
-        self, registers: Registers, required_count: int, min_number: int, generator: random.Random
+        self,
+        registers: Registers,
+        required_count: int,
+        sequence: BlockSequence,
+        generator: random.Random,
     ) -> None:
-        """Claim blocks above `min_number`, for `required_count` numbers and the reserve."""
+        """Claim blocks of `sequence`, for `required_count` numbers and the reserve."""
         expected_count = len(self.free_numbers) + _BLOCK_SIZE * len(self.claimed_blocks)
         if (missing_count := required_count + _RESERVE_COUNT - expected_count) <= 0:
             return
-        block = -(-max(min_number, find_last_number(registers)) // _BLOCK_SIZE)
-        if block and len(registers.get_siblings(_get_block_key(block - 1))) > 1:
-            block += generator.randrange(3)  # The rival continues from the same block.
-        for _ in range(0, missing_count, _BLOCK_SIZE):
+        keys = registers.list_keys(Namespace.NUMBER_BLOCK)
+        has_rival = any(len(registers.get_siblings(key)) > 1 for key in keys[-2:])
+        start = generator.randrange(3) if has_rival else 0  # The rival has the same next block.
+        blocks = sequence.iterate_unused_blocks(registers)
+        for block in itertools.islice(blocks, start, start - (-missing_count // _BLOCK_SIZE)):
             registers.merge_write(self._create_claim(block))
             self.claimed_blocks += (block,)
-            block += 1
 
     def _create_claim(self, block: int) -> Write:
         return Write(_get_block_key(block), ((self.boot_id or 0, 1),), b"")
@@ -72,8 +142,13 @@ def _get_block_key(block: int) -> bytes:
     return Namespace.NUMBER_BLOCK.create_key(block.to_bytes(_INDEX_BYTES))
 
 
-def find_last_number(registers: Registers) -> int:
-    """Return the highest number that is issued or claimed."""
+def _list_used_numbers(registers: Registers) -> list[int]:
+    """Return the issued numbers, and the last one of each claimed block."""
     block_keys = registers.list_keys(Namespace.NUMBER_BLOCK)
     block_ends = ((int.from_bytes(key[1:]) + 1) * _BLOCK_SIZE for key in block_keys)
-    return max((0, *block_ends, *(number for number, _ in list_issued_numbers(registers))))
+    return [*block_ends, *(number for number, _ in list_issued_numbers(registers))]
+
+
+def find_last_number(registers: Registers) -> int:
+    """Return the highest number that is issued or claimed."""
+    return max(_list_used_numbers(registers), default=0)

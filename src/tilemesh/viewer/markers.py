@@ -3,7 +3,6 @@
 import dataclasses
 import functools
 import hashlib
-import re
 import zlib
 from collections import Counter
 from collections.abc import Iterable, Iterator, Set
@@ -22,11 +21,16 @@ from tilemesh.replication.registers.writes import (
     Write,
     join_versions,
 )
+from tilemesh.viewer.number_agreement import (
+    FINAL_ROUND,
+    UNVERSIONED_ROUND,
+    decode_vote,
+    list_votes,
+)
 
 MARKER_COLORS: Final = {"victim": "#c2007a", "hazard": "#b85300", "note": "#0b57d0"}
 _MIN_DERIVED_ID: Final = 10**12
 _DERIVED_ID_BYTES: Final = 6
-_NUMBER_BYTES: Final = 4
 _MAX_COAUTHOR_COUNT: Final = 5
 _KINDS: Final = ("hazard", "victim", "note")
 """Of concurrent versions, the first kind is the one that a marker's own fields show."""
@@ -54,6 +58,8 @@ class MarkerValue(msgspec.Struct, frozen=True, array_like=True):
     revision_offset: int = 0
     """Keeps the revisions of a marker that an earlier release wrote."""
     coauthors: tuple[str, ...] = ()
+    tablet: int | None = None
+    """The number of the tablet that added it. None if an earlier release did."""
 
 
 @dataclass(frozen=True)
@@ -67,7 +73,7 @@ class MarkerVersion:
     written_at: str | None = None
     """When, in UTC (ISO 8601) by that tablet's clock. Null if an earlier release wrote it."""
     coauthors: tuple[str, ...] = ()
-    """The authors of the versions whose text this one continues, the latest first."""
+    """The authors of the versions whose text this one contains, the latest first."""
 
     def format_authors(self) -> str:
         return f"{self.author} with {', '.join(self.coauthors)}" if self.coauthors else self.author
@@ -76,10 +82,9 @@ class MarkerVersion:
 @dataclass(frozen=True, kw_only=True)
 class Marker(MarkerVersion):
     id: int
-    """Never reused. It equals `number`, unless the marker was added without one, or another
-    tablet gave the same."""
+    """Addresses the marker on every tablet, and never changes."""
     number: int | None
-    """Short and never reused. Null until a tablet that is out of contact has reserved one."""
+    """A short label. Null until the drones have saved one, if its tablet had none in reserve."""
     t: float
     """The mission time of its creation."""
     created_at: str | None = None
@@ -124,32 +129,6 @@ def derive_key(idempotency_key: str) -> bytes:
     return Namespace.MARKER.create_key(digest.digest())
 
 
-def _get_number_key(marker_key: bytes) -> bytes:
-    """A later number has its own register, since as an edit it could undo a deletion."""
-    return Namespace.MARKER_NUMBER.create_key(marker_key[1:])
-
-
-def create_number_write(marker_key: bytes, number: int) -> Write:
-    """With an empty version, no number supersedes another, so each stays an id."""
-    return Write(_get_number_key(marker_key), (), number.to_bytes(_NUMBER_BYTES))
-
-
-def merge_write(registers: Registers, write: Write) -> None:
-    """Keep the number of a retry that an edit of the original supersedes."""
-    siblings = list(registers.get_siblings(write.key).values())
-    if write in siblings:
-        return
-    registers.merge_write(write)
-    if write.key[0] == Namespace.MARKER:
-        kept_numbers = _collect_numbers(registers.get_siblings(write.key).values())
-        for number in _collect_numbers([write, *siblings]) - kept_numbers:
-            registers.merge_write(create_number_write(write.key, number))
-
-
-def _collect_numbers(writes: Iterable[Write]) -> set[int]:
-    return {number for write in writes for number in decode_value(write.value).numbers}
-
-
 def encode_value(value: object) -> bytes:
     return msgspec.msgpack.encode(value, enc_hook=np.generic.item)
 
@@ -160,20 +139,23 @@ def decode_value(data: bytes) -> MarkerValue:
 
 
 def list_coauthors(marker: Marker, text: str, author: str) -> tuple[str, ...]:
-    """Return the other authors of each version of `marker` of which `text` keeps a word."""
-    words = set(_split_words(text))
+    """Return the other authors of each version of `marker` of which `text` keeps every line.
+
+    A text that changes a line may say the opposite, and is its writer's alone.
+    """
+    lines = _split_lines(text)
     names = dict.fromkeys(
         name
         for version in marker.list_versions()
-        if version.text in text or words.intersection(_split_words(version.text))
+        if (version_lines := _split_lines(version.text)) and version_lines <= lines
         for name in (version.author, *version.coauthors)
-        if version.text and name not in ("", author)
+        if name not in ("", author)
     )
     return tuple(names)[:_MAX_COAUTHOR_COUNT]
 
 
-def _split_words(text: str) -> list[str]:
-    return re.findall(r"\w+", text.casefold())
+def _split_lines(text: str) -> set[str]:
+    return {line.strip() for line in text.splitlines()} - {""}
 
 
 def derive_creation_version(content: MarkerContent) -> Version:
@@ -187,13 +169,13 @@ def list_issued_numbers(registers: Registers) -> Iterator[tuple[int, bytes]]:
         if write.key[0] == Namespace.MARKER:
             yield from ((number, write.key[1:]) for number in decode_value(write.value).numbers)
         elif write.key[0] == Namespace.MARKER_NUMBER:
-            yield int.from_bytes(write.value), write.key[1:]
+            yield decode_vote(write).number, write.key[1:]
 
 
 def find_ambiguous_ids(registers: Registers) -> set[int]:
     """Return the numbers that clients may know different markers by.
 
-    Tablets that are viewed while no node runs number their markers without a quorum.
+    Two copies of one tablet's disk that are viewed issue the same ones, as earlier releases did.
     """
     counts = Counter(number for number, _ in set(list_issued_numbers(registers)))
     return {number for number, count in counts.items() if count > 1}
@@ -208,33 +190,47 @@ def list_entries(registers: Registers, saved_ids: Set[bytes]) -> list[MarkerEntr
         values, siblings = versions[key], registers.get_siblings(key)
         first = min(values, key=lambda value: _rank_creation([value]))
         issued = dict.fromkeys(number for value in (first, *values) for number in value.numbers)
-        numbers = tuple(number for number in issued if number not in used_numbers)
-        later_writes = registers.get_siblings(_get_number_key(key)).values()
-        later_numbers = sorted({int.from_bytes(w.value) for w in later_writes} - used_numbers)
-        used_numbers.update(numbers, later_numbers)
+        numbers = _list_numbers(registers, key, issued, used_numbers)
+        used_numbers.update(numbers)
         value = msgspec.structs.replace(
             values[0],
             numbers=tuple(issued),
             t=first.t,
             created_at=first.created_at,
+            tablet=first.tablet,
             revision_offset=max(value.revision_offset for value in values),
         )
         derived_id = _MIN_DERIVED_ID + int.from_bytes(key[-_DERIVED_ID_BYTES:])
+        # Earlier releases used a marker's first number as its id.
+        earlier_ids = issued if first.tablet is None else ()
         is_saved, marker = siblings.keys() <= saved_ids, None
         if distinct_versions := _list_distinct_versions(values):
             marker = Marker(
                 **vars(distinct_versions[0]),
-                id=next(n for n in (*numbers, derived_id) if n not in ambiguous_ids),
-                number=next(iter((*numbers, *later_numbers)), None),
+                id=next(n for n in (*earlier_ids, derived_id) if n not in ambiguous_ids),
+                number=next(iter(numbers), None),
                 t=value.t,
                 created_at=_format_time(value.created_at),
                 revision=sum(join_versions(siblings.values()).values()) + value.revision_offset,
                 conflicts=tuple(distinct_versions[1:]),
                 is_saved=is_saved,
             )
-        ids = frozenset((*numbers, *later_numbers, derived_id)) - ambiguous_ids
+        ids = frozenset((*numbers, derived_id)) - ambiguous_ids
         entries.append(MarkerEntry(key, value, ids, is_saved, marker))
     return entries
+
+
+def _list_numbers(
+    registers: Registers, key: bytes, issued: Iterable[int], used_numbers: Set[int]
+) -> list[int]:
+    """Return the numbers that the marker has had, the present one first.
+
+    Earlier releases gave a marker a further number if an older one had its first.
+    """
+    votes = list_votes(registers, key)
+    final = [vote.number for vote in votes if vote.round_index == FINAL_ROUND]
+    unversioned = [vote.number for vote in votes if vote.round_index == UNVERSIONED_ROUND]
+    return final + sorted((*issued, *unversioned), key=used_numbers.__contains__)
 
 
 def _rank_creation(values: list[MarkerValue]) -> tuple[float, int]:

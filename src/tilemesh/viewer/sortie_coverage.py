@@ -27,6 +27,7 @@ class SortieSchedule(NamedTuple):
     earlier_numbers: tuple[int, ...] = ()
     """Of the earlier sorties that had holders."""
     closing_s: float = math.inf
+    start_s: float = 0.0
 
 
 class SortieCoverage(msgspec.Struct):
@@ -38,6 +39,12 @@ class SortieCoverage(msgspec.Struct):
 
     def list_missing_numbers(self) -> list[int]:
         return sorted(set(self.earlier_numbers) - self.covered_numbers)
+
+    def merge_coverage(self, other: "SortieCoverage") -> None:
+        """The file has taken all writes of the file that `other` describes."""
+        self.covered_numbers |= other.covered_numbers
+        if other.sortie_number > self.sortie_number:
+            self.sortie_number, self.earlier_numbers = other.sortie_number, other.earlier_numbers
 
     def exchange_certificates(
         self, schedule: SortieSchedule, registers: Registers, saved_ids: Set[bytes], read_at: float

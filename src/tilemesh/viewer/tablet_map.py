@@ -13,7 +13,6 @@ from tilemesh.graphics.pictures import Camera, join_surfaces
 from tilemesh.graphics.pinhole import Pixels
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import Vector
-from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive, Snapshot
 from tilemesh.viewer.atlas import load_atlas_kernels
 from tilemesh.viewer.changes import Change, ChangeLog
@@ -42,7 +41,7 @@ from tilemesh.viewer.routing import (
     load_route_kernels,
 )
 from tilemesh.viewer.shared_cache import SharedCache
-from tilemesh.viewer.sortie_coverage import SortieSchedule
+from tilemesh.viewer.tablet_stores import compare_other_tablets, open_served_annotations
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.trust import FreshnessReport, assess_tiles
 from tilemesh.viewer.volume import Volume, VolumePool
@@ -77,9 +76,9 @@ class TabletMap:
         """`run_id` distinguishes runs that share a mission key, as simulations of one seed do."""
         self.archive = MapArchive(tablet_directory)
         self.layout = layout = self.archive.layout
-        self.annotations = AnnotationStore(
-            tablet_directory, layout.mission_id, boot_id, SortieSchedule(layout.sortie_number)
-        )
+        self.annotations = open_served_annotations(tablet_directory, layout, boot_id)
+        if boot_id is None:
+            compare_other_tablets(self.archive, self.annotations)
         self.mission_id = self.layout.mission_id + run_id
         self.grid = self.layout.grid
         self.floors = list_floors(self.layout)

@@ -123,7 +123,7 @@ def test_glb_of_one_floor_is_open_from_above_and_shows_its_markers(run_directory
     (path,) = export_map(run_directory, tmp_path / "map.glb", floor=0)
     meshes = trimesh.load_scene(path, process=False).geometry
     markers = AnnotationStore(find_tablet_directory(run_directory)).read_markers()
-    tips = {f"{m.kind.capitalize()} {m.id}": m.position for m in markers if m.floor == 0}
+    tips = {f"{m.kind.capitalize()} {m.number}": m.position for m in markers if m.floor == 0}
     assert tips
     assert set(meshes) == {"map", *tips}
     for name, tip in tips.items():

@@ -209,7 +209,9 @@ def test_operator_sets_and_resets_the_coordinates(run_directory):
     assert archive.namelist()[0] == "map.tif"
     assert json.loads(client.get("/api/exports/map.geojson").text)["features"]
     client.delete("/api/site")
-    assert client.get("/api/site").json() == {"georeference": None, "has_conflict": False}
+    expected = {"georeference": None, "has_conflict": False}
+    expected["changed_s"] = client.get("/api/status").json()["t"]
+    assert client.get("/api/site").json() == expected
 
 
 def test_concurrent_coordinates_of_two_tablets_converge_and_are_flagged(tmp_path):

@@ -62,16 +62,16 @@ def test_deletion_during_an_outage_of_the_server_arrives_after_it(url, store, tm
     with serve_tak(tmp_path, port):
         assert forward_items(reader, connection).startswith("Sending")
     wait_until(lambda: forward_items(reader, connection).startswith("Waiting for the TAK server"))
-    store.delete_marker(1)
+    store.delete_marker(marker_id := store.read_markers()[0].id)
     with serve_tak(tmp_path, port), closing(connection):
         subscriber = Subscriber(port)
         with closing(subscriber.socket):
             connection.send_items(reader.read_items()[0], is_partial=True)
             subscriber.wait_for_event("detail/contact[@callsign='Hazard 2, floor 0']")
-            assert not any("marker-1" in event.get("uid") for event in subscriber.list_events())
+            assert not any(f"-{marker_id}-" in e.get("uid") for e in subscriber.list_events())
             connection.send_items(reader.read_items()[0], is_partial=False)
             deletion = subscriber.wait_for_event("detail/__forcedelete")
-    assert deletion.find("detail/link").get("uid").endswith("-marker-1-0")
+    assert deletion.find("detail/link").get("uid").endswith(f"-marker-{marker_id}-0")
 
 
 def test_tls_server_must_have_a_trusted_certificate(url, tmp_path):

@@ -50,7 +50,7 @@ def test_flipped_bit_changes_no_marker_and_hides_none_silently(tmp_path):
         added = store.add_marker(30, 0, (1, 1, 0), "hazard", "new")
         after = store.read_marker_list()
         assert (after.markers, after.is_damaged) == ([*before.markers, added], before.is_damaged)
-        assert added.id > markers[-1].id
+        assert added.number > markers[-1].number
         if after.is_damaged:
             damage_count += 1
             assert path.with_suffix(".sqlite.damaged").read_bytes() == damaged
@@ -60,7 +60,7 @@ def test_flipped_bit_changes_no_marker_and_hides_none_silently(tmp_path):
 def test_one_corrupt_marker_costs_no_other(tmp_path):
     store, path = fill_store(tmp_path)
     path.write_bytes(path.read_bytes().replace(b"victim 7 ", b"victim 8 "))
-    assert [marker.id for marker in store.read_markers()] == [*range(1, 8), *range(9, 21)]
+    assert [marker.number for marker in store.read_markers()] == [*range(1, 8), *range(9, 21)]
 
 
 def test_locked_file_is_not_set_aside(tmp_path):
@@ -125,12 +125,13 @@ def test_format_version_4_is_read_and_then_migrated(tmp_path):
     expected = [(2, 3, "edited"), (17001, 17001, "new one")]
     assert [(m.id, m.revision, m.text) for m in store.read_markers()] == expected
     assert store.add_marker(200, 0, (1, 1, 0), "victim", "again", "new").id == 17001
-    assert store.add_marker(200, 0, (1, 1, 0), "note", "next").id == 17002
+    added = store.add_marker(200, 0, (1, 1, 0), "note", "next")
+    assert added.number > 17001
     assert store.update_marker(900, 3, text="edited twice")
     with pytest.raises(DeletedMarkerError):
         store.add_marker(200, 0, (1, 1, 0), "victim", "again", "deleted")
     markers, _, is_damaged, _ = store.read_marker_list()
-    assert [(m.id, m.revision) for m in markers] == [(2, 4), (17001, 17001), (17002, 1)]
+    assert [(m.id, m.revision) for m in markers] == [(2, 4), (17001, 17001), (added.id, 1)]
     assert (store.read_priority_region().tiles, store.read_recovery_ids()) == ([20, 21], [9])
     assert not is_damaged
 

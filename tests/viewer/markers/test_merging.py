@@ -9,7 +9,6 @@ from tilemesh.viewer.annotations import (
     PriorityRegion,
     RevisionConflictError,
 )
-from tilemesh.viewer.markers import create_number_write, derive_key
 from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 
@@ -48,7 +47,7 @@ def test_write_stays_beside_an_edit_that_it_has_not_seen(stores, is_deleted, tex
     assert merge_stores(first, second) == ["safe"] * (not is_deleted) + texts
     merge_stores(second, first)
     assert first.read_markers() == second.read_markers()
-    assert {marker.id for marker in first.read_markers()} <= {1}
+    assert {marker.number for marker in first.read_markers()} <= {1}
 
 
 def test_concurrent_versions_are_replaced_only_by_a_request_that_has_seen_them(stores):
@@ -148,17 +147,18 @@ def test_retry_does_not_undo_the_deletion_of_its_original(stores):
 
 
 @pytest.mark.parametrize("edited_index", [None, 0, 1])
-@pytest.mark.parametrize("index", [0, 1], ids=["first_id", "retry_id"])
-def test_both_ids_of_a_retried_marker_reach_it(stores, edited_index, index):
-    stores[1].merge_writes([create_number_write(derive_key("lost"), 9)])
-    ids = [store.add_marker(50, 0, (2, 2, 0), "hazard", "gas", "key").id for store in stores]
-    assert ids[0] != ids[1]
+def test_retry_on_another_disk_has_the_id_of_its_original(stores, edited_index):
+    ids = [
+        store.add_marker(50, 0, (2, 2, 0), "hazard", "gas", "key", number=number).id
+        for store, number in zip(stores, (2, 9), strict=True)
+    ]
+    assert ids[0] == ids[1]
     if edited_index is not None:
         stores[edited_index].update_marker(ids[edited_index], text="gas")
     merge_stores(*stores)
-    assert stores[1].update_marker(ids[index], text="fire")
+    assert stores[1].update_marker(ids[0], text="fire")
     assert merge_stores(*stores) == ["fire", "safe"]
-    stores[1].delete_marker(ids[index])
+    stores[1].delete_marker(ids[0])
     assert merge_stores(*stores) == ["safe"]
 
 
@@ -173,30 +173,29 @@ def test_tablet_that_missed_a_sortie_repeats_none_of_its_numbers(tmp_path):
     assert numbers == [1, 1001]
 
 
-def test_later_of_two_markers_with_one_number_gets_another(stores):
-    for t, store in enumerate(stores, 40):
-        assert store.add_marker(t, 0, (1, 1, 0), "victim", store.directory.name).number == 2
+def test_markers_of_two_copies_of_a_disk_keep_their_ids_and_numbers(stores):
+    expected = [
+        store.add_marker(t, 0, (1, 1, 0), "victim", store.directory.name)
+        for t, store in enumerate(stores, 40)
+    ]
     merge_stores(*stores)
-    markers = stores[1].read_markers()
-    assert [(m.number, m.text) for m in markers[1:]] == [(2, "first"), (3, "second")]
-    assert len({marker.id for marker in markers}) == 3
+    assert stores[1].read_markers()[1:] == expected
+    stores[1].delete_marker(expected[1].id, expected[1].revision)
+    assert stores[1].read_markers()[1:] == expected[:1]
 
 
-def test_request_with_an_id_that_two_markers_had_changes_neither(stores):
+def test_request_with_a_number_that_two_markers_have_changes_neither(stores):
     for t, store in enumerate(stores, 40):
         seen = store.add_marker(t, 0, (1, 1, 0), "victim", store.directory.name)
     merge_stores(*stores)
     for _ in range(2):  # An edit does not end the ambiguity.
         with pytest.raises(AmbiguousIdError, match="id 2"):
-            stores[1].delete_marker(seen.id, seen.revision)
+            stores[1].delete_marker(seen.number, seen.revision)
         with pytest.raises(AmbiguousIdError, match="id 2"):
-            stores[1].update_marker(seen.id, text="replaced")
+            stores[1].update_marker(seen.number, text="replaced")
         for marker in stores[1].read_markers()[1:]:
             assert stores[1].update_marker(marker.id, marker.revision, kind="note")
-    assert [(m.number, m.text) for m in stores[1].read_markers()[1:]] == [
-        (2, "first"),
-        (3, "second"),
-    ]
+    assert [marker.text for marker in stores[1].read_markers()[1:]] == ["first", "second"]
 
 
 @pytest.mark.parametrize("is_cleared", [False, True])
@@ -212,15 +211,15 @@ def test_later_of_two_concurrent_priority_regions_is_in_force(stores, is_cleared
     assert (stores[0].read_priority_region(), stores[0].list_overruled_regions()) == (earlier, [])
 
 
-def test_text_keeps_the_authors_whose_words_it_has(stores):
+def test_text_keeps_the_authors_whose_lines_it_has(stores):
     first, second = stores
     first.update_marker(1, text="two adults", author="North")
     second.update_marker(1, text="子供", author="South")
     merge_stores(second, first)
     for text, author, expected in [
-        ("Two adults, 子供一人", "Command", {"North", "South"}),
-        ("three adults", "North", {"Command", "South"}),
-        ("false alarm", "West", set()),
+        ("two adults\n子供", "Command", {"North", "South"}),
+        ("two adults\n子供\nalive", "North", {"Command", "South"}),
+        ("two adults\n子供\nnot alive", "West", set()),
     ]:
         revision = first.read_markers()[0].revision
         first.update_marker(1, revision, resolves_conflicts=True, text=text, author=author)

@@ -447,6 +447,7 @@ def node(run_directory, open_page):
     client = SimpleNamespace(state=ClientState({}, frozenset(), 0.0))
     state = SimpleNamespace(client=client, mission_id=None, boot_id=1)
     state.sortie, state.closing_s = Sortie(), math.inf
+    state.tablet_number, state.tablet_count = 0, 1
     store, endpoint = AnnotationStore(run_directory / "nodes/tablet"), create_endpoint()
     arguments = store.directory, print, lambda: 0.0, endpoint.host, endpoint.port
     viewer = start_live_viewer(*arguments, operator_state=state)
@@ -497,10 +498,10 @@ def test_concurrent_versions_are_shown_with_their_authors_and_resolved(node, tmp
     assert sorted(text.splitlines()) == ["a child", "two adults"]
     expect(tablet.page.locator(".card", has_text="North")).to_contain_text("two adults")
     tablet.page.locator(".card", has_text="South").get_by_role("button").tap()
-    type_note(tablet, "two adults and a child")
+    type_note(tablet, "two adults\na child")
     save_note(tablet)
     (resolved,) = node.store.read_markers()
-    assert (resolved.text, resolved.position[0]) == ("two adults and a child", 12)
+    assert (resolved.text, resolved.position[0]) == ("two adults\na child", 12)
     assert not resolved.conflicts
     tablet.tap_position((12, 4, 0))
     expect(tablet.page.locator("#tool-panel")).to_contain_text(

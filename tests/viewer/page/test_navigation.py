@@ -65,15 +65,16 @@ def test_route_avoids_a_new_hazard_or_says_that_it_cannot(tablet, building):
     requests, url = tablet.context.request, f"{tablet.url}api/markers"
     for is_avoidable, position in [(True, points[10]), (False, points[-1])]:
         body = {"floor": int(position[2] // 3), "position": position.tolist(), "kind": "hazard"}
-        marker_id = requests.post(url, data={**body, "text": ""}).json()["id"]
+        marker = requests.post(url, data={**body, "text": ""}).json()
         if is_avoidable:
             tablet.wait_for_state(
                 "state.route.points.every(([x, y]) => "
                 f"Math.hypot(x - {position[0]}, y - {position[1]}) >= 1.25)"
             )
         else:
-            expect(panel.locator(".bad")).to_contain_text(f"No route avoids hazard {marker_id}.")
-        requests.delete(f"{url}/{marker_id}")
+            expected_text = f"No route avoids hazard {marker['number']}."
+            expect(panel.locator(".bad")).to_contain_text(expected_text)
+        requests.delete(f"{url}/{marker['id']}")
     expect(panel).not_to_contain_text("hazard")
 
 

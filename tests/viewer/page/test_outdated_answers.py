@@ -35,7 +35,7 @@ def test_route_is_flagged_once_a_tile_beside_it_is_newer(open_page, live_url):
     tablet.tap_position((10, 4, 0))
     tablet.wait_for_state("state.route?.points")
     first_text = card.inner_text()
-    status["tile_sequences"][tablet.read_state("state.route.nearby_tiles[0]")] += 1
+    status["tile_versions"][tablet.read_state("state.route.nearby_tiles[0]")] += 1
     expect(card).to_contain_text("The map has changed along this route")
     expect(card).to_contain_text("Rechecking route: ")
     tablet.page.unroute_all(behavior="ignoreErrors")

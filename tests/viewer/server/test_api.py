@@ -70,7 +70,8 @@ def test_markers_survive_a_restart_and_ids_are_not_reused(run_directory, client)
     client.delete(f"/api/markers/{second}")
     restarted = create_client(run_directory)
     assert [marker["text"] for marker in restarted.get("/api/markers").json()] == [MARKER["text"]]
-    assert restarted.post("/api/markers", json=MARKER).json()["id"] == second + 1
+    third = restarted.post("/api/markers", json=MARKER).json()
+    assert (third["number"], third["id"] in (first, second)) == (3, False)
     assert restarted.put(f"/api/markers/{first}", json={"text": "found"}).status_code == 204
     assert restarted.put(f"/api/markers/{second}", json={"text": "found"}).status_code == 404
     assert restarted.get("/api/markers").json()[0]["text"] == "found"
@@ -117,7 +118,7 @@ def test_annotations_of_format_version_1_are_read_and_then_migrated(run_director
     assert client.get("/api/markers").json() == markers
     assert path.read_bytes() == released_bytes
     markers.append(client.post("/api/markers", json=MARKER).json())
-    assert markers[1]["id"] == 4
+    assert markers[1]["number"] == 4
     assert client.get("/api/markers").json() == markers
     assert client.get("/api/priority-region").json()["tiles"] == [20, 21]
     assert client.put("/api/markers/2", json={"revision": 1}).status_code == 204
@@ -297,14 +298,14 @@ def test_marker_names_its_author_and_the_utc_time(client, monkeypatch):
 
 def test_routes_and_exports_have_every_version_of_a_marker(run_directory, client, tmp_path):
     hazard = MARKER | {"kind": "hazard", "position": [4, 4, 0]}
-    client.post("/api/markers", json=hazard)
+    marker_id = client.post("/api/markers", json=hazard).json()["id"]
     other = annotations.AnnotationStore(tmp_path)
     other.merge_writes((store := client.app.state.tablet_map.annotations).read_writes().values())
     other.update_marker(1, position=(10, 4, 0))
     store.update_marker(1, position=(4, 8, 0))
     store.merge_writes(other.read_writes().values())
     for x, y in ((10, 4), (4, 8)):
-        assert client.get(f"/api/route?floor=0&x={x}&y={y}").json()["hazards"] == [1]
+        assert client.get(f"/api/route?floor=0&x={x}&y={y}").json()["hazards"] == [marker_id]
     export_map(run_directory, tmp_path / "map.yaml", None, floor=0)
     exported = yaml.safe_load((tmp_path / "map.yaml").read_text())["markers"]
     assert sorted(marker["position"] for marker in exported) == [[4, 8, 0], [10, 4, 0]]

@@ -90,7 +90,7 @@ def test_route_follows_a_new_view_of_one_of_its_tiles(run_directory, database):
     route = client.get(path).json()
     views = {view.tile: view for view in TabletStore(database).read_views()}
     assert set(route["tiles"]) < set(route["nearby_tiles"]) < views.keys()
-    assert route["nearby_sequences"] == [views[tile].sequence for tile in route["nearby_tiles"]]
+    assert route["nearby_versions"] == [views[tile].version for tile in route["nearby_tiles"]]
     tile, sparsest = route["tiles"][-1], min(views.values(), key=lambda view: len(view.data))
     version = views[tile].version + 1
     append_views(database, [sparsest._replace(sequence=None, t=1000, tile=tile, version=version)])

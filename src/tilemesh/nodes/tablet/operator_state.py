@@ -29,6 +29,8 @@ class OperatorState:
         self.writer = Writer(platform.random)
         self.mission_id, self.boot_id = plan.mission_id, platform.boot_id
         self.sortie, self.closing_s = plan.sortie, compute_closing_time(plan)
+        self.tablet_number = plan.tablet_ids.index(context.node_id)
+        self.tablet_count = len(plan.tablet_ids)
         self.stored_writes: Mapping[bytes, Write] = {}
         """By id, the writes in the annotations' file."""
         self.stored_read_at = now

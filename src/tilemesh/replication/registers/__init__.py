@@ -13,5 +13,6 @@ reach every complete read:
 4. An answer counts for `LEASE_S`, and the read of rule 3 starts at least that long after the boot.
    So it includes each write that was saved with the answer of an earlier incarnation.
 
-If all members answer, rule 3 is waived: no other holder can have more.
+If all members answer, rule 3 is waived: no other holder can have more. It is also waived for a
+holder that has booted by the planned launch of a later sortie, since nothing is saved before that.
 """

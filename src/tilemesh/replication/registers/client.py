@@ -78,6 +78,7 @@ class RegisterClient:
         self.approved_ids: Collection[int] = ()
         """The `recovery_id`s that the operator has approved. Another thread may assign it."""
         self._quorum_at = self._unready_at = now
+        self._ready_at = -math.inf
         self._generator = generator
         self._node_id, self._plan, self._started_at = node_id, plan, now
         self._send_request, self._list_candidates = send_request, list_candidates
@@ -93,6 +94,8 @@ class RegisterClient:
         self._probe_at = math.inf
         """Before a proposal or an installation, each session sends a request after this time."""
         self._launched_at = -math.inf
+        self._opens_at = plan.sortie.start_s if plan.sortie.number else -math.inf
+        """A holder that boots by then counts at once, so no earlier answer may confirm a change."""
 
     def record_launch(self, now: float) -> None:
         """This boot started the launch. For `LEASE_S`, only holders that it verifies can count."""
@@ -148,7 +151,7 @@ class RegisterClient:
 
     def is_saved(self, now: float, write_id: bytes) -> bool:
         """As `state.saved_ids`, for all namespaces."""
-        sessions = self._select_sessions(now, lambda s: _is_read(s) and write_id in s.held_ids)
+        sessions = self._select_sessions(now, lambda s: _is_read(s) and self._confirms(s, write_id))
         return self._has_quorum(now, sessions, self.configurations)
 
     def list_silent_members(self, now: float) -> list[int]:
@@ -170,6 +173,9 @@ class RegisterClient:
 
     def _holds_all(self, session: Session) -> bool:
         return self.registers.writes.keys() <= session.held_ids
+
+    def _confirms(self, session: Session, write_id: bytes) -> bool:
+        return write_id in session.held_ids and session.confirmed_at > self._opens_at
 
     def _select_sessions(
         self, now: float, predicate: Callable[[Session], bool]
@@ -211,7 +217,7 @@ class RegisterClient:
         writes = {i: write for i, write in self.registers.writes.items() if is_operator_state(i)}
         saved_ids = self.state.saved_ids.intersection(writes)
         for write_id in writes.keys() - saved_ids:
-            holders = {n: s for n, s in sessions.items() if write_id in s.held_ids}
+            holders = {n: s for n, s in sessions.items() if self._confirms(s, write_id)}
             if self._has_quorum(now, holders, self.configurations):
                 saved_ids |= {write_id}
         read_at = max(self.state.read_at, self._find_read_time(now, sessions))
@@ -228,8 +234,12 @@ class RegisterClient:
             self._select_members(now, self.configurations[-1].members)
         members, epoch = self._selected_ids, self.configurations[-1].epoch + 1
         ready_ids = self._select_sessions(now, lambda s: now - s.caught_up_at < LEASE_S).keys()
-        if not (is_stalled and len(members) >= 2 and ready_ids >= set(members)):
+        if is_ready := is_stalled and len(members) >= 2 and ready_ids >= set(members):
+            self._ready_at = now
+        if not is_stalled or now - self._ready_at > LEASE_S:  # Lost frames void no offer.
             self._unready_at, self.recovery_id = now, None
+        elif not is_ready:
+            return
         elif self.recovery_id is None:
             if now - self._unready_at > _STALL_TIMEOUT_S and epoch <= _MAX_EPOCH:
                 self.recovery_id = self._generator.getrandbits(32)
@@ -253,6 +263,7 @@ class RegisterClient:
         """Propose the preferred members once they are ready, or else the surviving ones."""
         (target,) = self.configurations
         can_propose = now - self.full_read_at < LEASE_S and target.epoch < _MAX_EPOCH
+        can_propose &= self.full_read_at > self._opens_at
         if can_propose and now >= self._selection_at:
             self._selection_at = now + _SELECTION_INTERVAL_S
             self._select_members(now, target.members)
@@ -274,7 +285,10 @@ class RegisterClient:
             self._probe_at = math.inf
             return
         # A proposal cannot be withdrawn, so all its members must be known to work just now.
-        if not now - POLL_INTERVAL_S < self._probe_at <= now:
+        # A probe follows the outstanding request, and so can take two round trips.
+        round_trip_s = max(session.round_trip_s for session in self._sessions.values())
+        timeout_s = min(POLL_INTERVAL_S + 2 * round_trip_s, LEASE_S)
+        if not now - timeout_s < self._probe_at <= now:
             self._probe_at = now
         probed = self._select_sessions(
             now, lambda s: s.is_verified and s.confirmed_at >= self._probe_at

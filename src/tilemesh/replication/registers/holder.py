@@ -50,7 +50,8 @@ class Holder:
         self._context, plan = context, context.plan
         self._initial_configurations = create_initial_configurations(plan)
         self._nonce = self._incarnation = context.nonce
-        self._is_verified = False
+        # A later sortie launches at a planned time, before which no write is saved.
+        self._is_verified = plan.sortie.number > 0 and now <= plan.sortie.start_s
         self._announcement_times = dict.fromkeys(plan.tablet_ids, now + POLL_INTERVAL_S)
 
     def handle_request(

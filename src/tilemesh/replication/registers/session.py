@@ -29,6 +29,8 @@ class Session:
     reply: RegisterReply | None = None
     confirmed_at: float = -math.inf
     """`requested_at` of the request that `reply` answers."""
+    round_trip_s: float = 0.0
+    """From the first transmission of that request."""
     incarnation_at: float = math.inf
     """When the incarnation's first reply arrived, which is after its boot."""
     incarnation_count: int = 0
@@ -73,6 +75,7 @@ class Session:
             if self.has_full_request:
                 self.caught_up_at = self.requested_at
         self.request, self.reply, self.confirmed_at = None, reply, self.requested_at
+        self.round_trip_s = now - self.requested_at
         if reply.can_store:
             self.working_at = now
         for sequence, write_id in reply.entries:

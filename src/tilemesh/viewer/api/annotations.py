@@ -33,6 +33,10 @@ MAX_TEXT_LENGTH: Final = 500
 MAX_AUTHOR_LENGTH: Final = 40
 PARTIAL_HEADER: Final = "Tilemesh-May-Be-Partial"
 _POLL_INTERVAL_S: Final = 0.1
+_READ_TIMEOUT_S: Final = 12.0
+"""Wall time for two polls of the holders."""
+_CLOCK_LAG_S: Final = 0.5
+"""Wall time by which the server's mission time may follow the node's."""
 _LINE_BREAKS: Final = str.maketrans("\v\f\x85", "\n\n\n")
 """Word processors put these line breaks on the clipboard."""
 _Responses = dict[int | str, dict[str, Any]]
@@ -45,6 +49,7 @@ _CONFLICT_RESPONSES: Final[_Responses] = PENDING_RESPONSES | {
         "description": "`revision` is outdated, or the marker has `conflicts`. "
         "The body is the current marker",
     },
+    404: {"description": "No tablet has saved a marker with the id, or two have had it"},
     503: {"description": "The id is unknown, and the tablet may lack markers"},
 }
 _DELETED_RESPONSES: Final[_Responses] = PENDING_RESPONSES | {
@@ -80,6 +85,9 @@ class MarkerContent(ApiModel):
 class NewMarker(MarkerContent):
     floor: int
     position: _Position
+    number: Annotated[int, Field(ge=1, lt=2**31)] | None = None
+    """For a repetition: the `number` that this `Idempotency-Key` got. The marker then keeps it,
+    even if the tablet has lost the first attempt."""
 
 
 class MarkerUpdate(MarkerContent):
@@ -136,29 +144,45 @@ def _check_completeness(
     response.headers[PARTIAL_HEADER] = str(may_lack_markers(tablet_map, snapshot)).lower()
 
 
-def _check_marker_id(
+async def _await_marker(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     clock: ClockDependency,
     marker_id: MarkerId,
 ) -> int:
-    annotations = tablet_map.annotations
-    is_expected = snapshot.may_lack_markers or annotations.read_marker_list().missing_sorties
-    if clock and is_expected and not annotations.read_entry(marker_id):
-        detail = f"the tablet may lack markers, and no drone has returned marker {marker_id} yet"
-        raise HTTPException(503, detail, {"Retry-After": "1"})
-    return marker_id
+    """Another tablet may just have saved an unknown id, so await a read that begins after now."""
+    annotations, archive = tablet_map.annotations, tablet_map.archive
+    if clock is None:
+        return marker_id
+    min_read_s = clock.get_time() + _CLOCK_LAG_S * max(1.0, clock.speed)
+    deadline = time.monotonic() + _READ_TIMEOUT_S
+    while True:
+        await run_in_threadpool(archive.read_snapshot)
+        has_read = archive.get_markers_read_time() > min_read_s
+        if await run_in_threadpool(annotations.read_entry, marker_id):
+            return marker_id
+        missing_sorties = (await run_in_threadpool(annotations.read_marker_list)).missing_sorties
+        if snapshot.may_lack_markers or missing_sorties or time.monotonic() >= deadline:
+            detail = (
+                f"the tablet may lack markers, and no drone has returned marker {marker_id} yet"
+            )
+            raise HTTPException(503, detail, {"Retry-After": "1"})
+        if has_read:
+            return marker_id
+        await asyncio.sleep(_POLL_INTERVAL_S)
 
 
 ConfirmationDependency = Annotated[_Confirmation, Depends()]
-_CheckedMarkerId = Annotated[int, Depends(_check_marker_id)]
+CHECK_COMPLETENESS: Final = Depends(_check_completeness)
+"""Every answer that depends on the operators' writes has the header `PARTIAL_HEADER`."""
+_CheckedMarkerId = Annotated[int, Depends(_await_marker)]
 
 
 def get_author(tablet_map: TabletMap, author: str) -> str:
     return author.strip() or tablet_map.annotations.directory.resolve().name
 
 
-@router.get("/markers", dependencies=[Depends(_check_completeness)])
+@router.get("/markers", dependencies=[CHECK_COMPLETENESS])
 def list_markers(tablet_map: MapDependency) -> list[Marker]:
     """All markers, in the order of creation. See the header `Tilemesh-May-Be-Partial`."""
     return tablet_map.annotations.read_markers()
@@ -168,6 +192,7 @@ def list_markers(tablet_map: MapDependency) -> list[Marker]:
 async def add_marker(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
+    clock: ClockDependency,
     confirmation: ConfirmationDependency,
     marker: NewMarker,
     idempotency_key: Annotated[str | None, Header(min_length=1, max_length=128)] = None,
@@ -178,6 +203,8 @@ async def add_marker(
     """
     floor = tablet_map.get_floor(marker.floor).index
     tablet_map.check_position(*marker.position)
+    if marker.number and not idempotency_key:
+        raise ValueError("number applies only to a repetition, which needs its Idempotency-Key")
     stored = await run_in_threadpool(
         tablet_map.annotations.add_marker,
         round(snapshot.t, 1),
@@ -187,6 +214,9 @@ async def add_marker(
         marker.text,
         idempotency_key,
         get_author(tablet_map, marker.author),
+        number=marker.number,
+        # Without a node, only the file says which numbers this tablet has used.
+        can_issue_number=clock is not None or not snapshot.is_fetching_markers,
     )
 
     def is_saved() -> bool:
@@ -229,17 +259,19 @@ async def delete_marker(
     revision: int | None = None,
     resolves_conflicts: bool = False,
 ) -> None:
-    """Delete a marker if it exists. With `revision`, only if it has not changed since."""
+    """Delete a marker, also again. With `revision`, only if it has not changed since."""
     writes = await run_in_threadpool(
         tablet_map.annotations.delete_marker,
         marker_id,
         revision,
         resolves_conflicts=resolves_conflicts,
     )
+    if not writes:
+        raise HTTPException(404, f"marker {marker_id} does not exist")
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved(writes))
 
 
-@router.get("/priority-region", dependencies=[Depends(_check_completeness)])
+@router.get("/priority-region", dependencies=[CHECK_COMPLETENESS])
 def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
     """The priority region and its tiles, or null. See the header `Tilemesh-May-Be-Partial`."""
     return tablet_map.annotations.read_priority_region()

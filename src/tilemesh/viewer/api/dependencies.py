@@ -3,7 +3,7 @@
 import dataclasses
 import math
 from collections.abc import Iterable
-from typing import Annotated, NoReturn
+from typing import Annotated, Final, NoReturn
 
 from fastapi import Depends, HTTPException, Query, Request
 from pydantic import BaseModel, ConfigDict, Field
@@ -133,6 +133,14 @@ async def _verify_snapshot(snapshot: TileSnapshotDependency, guard: GuardDepende
 
 
 SnapshotDependency = Annotated[Snapshot, Depends(_verify_snapshot)]
+
+
+async def _verify_markers(guard: GuardDependency) -> None:
+    guard.verify_markers()
+
+
+VERIFY_MARKERS: Final = Depends(_verify_markers)
+"""For answers that hold no tile, and would be wrong without the operators' writes."""
 
 
 def select_route_snapshot(

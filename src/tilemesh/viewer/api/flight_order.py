@@ -7,7 +7,11 @@ from fastapi.concurrency import run_in_threadpool
 
 from tilemesh.protocol.flight_order import NO_ORDER, FlightOrder, IssuedOrder, decode_order
 from tilemesh.protocol.flight_report import decode_flight_report
-from tilemesh.viewer.api.annotations import PENDING_RESPONSES, ConfirmationDependency
+from tilemesh.viewer.api.annotations import (
+    CHECK_COMPLETENESS,
+    PENDING_RESPONSES,
+    ConfirmationDependency,
+)
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
@@ -74,7 +78,7 @@ def _measure_progress(
     )
 
 
-@router.get("/flight-order")
+@router.get("/flight-order", dependencies=[CHECK_COMPLETENESS])
 def get_flight_order(
     request: Request, tablet_map: MapDependency, snapshot: UnverifiedSnapshotDependency
 ) -> OrderProgress | None:

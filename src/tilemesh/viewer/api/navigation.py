@@ -5,10 +5,11 @@ from dataclasses import replace
 from typing import Annotated, Any, Final
 
 import numpy as np
-from fastapi import APIRouter, Depends, Query, Request
+from fastapi import APIRouter, Depends, Query, Request, Response
 from numpy.typing import NDArray
 
 from tilemesh.protocol.geometry import Vector
+from tilemesh.viewer.api.annotations import PARTIAL_HEADER, may_lack_markers
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     Coordinate,
@@ -90,8 +91,10 @@ class RouteAnswer(ApiModel):
     stale_tile_count: int
     nearby_tiles: list[int]
     """The tiles within 2 m of the route. A change of one of them may close it."""
-    nearby_sequences: list[int]
-    """The sequence of each of `nearby_tiles`, as `tile_sequences` of the status."""
+    nearby_versions: list[int]
+    """The version of each of `nearby_tiles`."""
+    may_lack_markers: bool
+    """As in the status: `hazards` may be incomplete."""
     hazards: list[int]
     """The ids of the hazard markers within 1 m of the target, or of every route to it."""
     is_verified: bool
@@ -193,6 +196,7 @@ RouteOptionsDependency = Annotated[RouteOptions, Depends()]
 @router.get("/route")
 def get_route(
     request: Request,
+    response: Response,
     tablet_map: MapDependency,
     snapshot: SnapshotDependency,
     options: RouteOptionsDependency,
@@ -205,6 +209,8 @@ def get_route(
     ] = None,
 ) -> RouteAnswer:
     """A route through known free space, or the reason why there is none."""
+    is_partial = may_lack_markers(tablet_map, snapshot)
+    response.headers[PARTIAL_HEADER] = str(is_partial).lower()
     query = options.create_request(floor, x, y, z)
     snapshot = select_route_snapshot(request, tablet_map, snapshot, query.body)
     route = tablet_map.answer_route(snapshot, query)
@@ -217,8 +223,9 @@ def get_route(
         message=REASON_MESSAGES[route.reason] if route.reason else None,
         versions=[snapshot.get_version(tile) for tile in tiles],
         nearby_tiles=nearby_tiles,
-        nearby_sequences=list(map(snapshot.get_sequence, nearby_tiles)),
+        nearby_versions=list(map(snapshot.get_version, nearby_tiles)),
         stale_tile_count=sum(states[tile] == Freshness.STALE for tile in route.tiles),
+        may_lack_markers=is_partial,
     )
 
 

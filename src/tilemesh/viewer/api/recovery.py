@@ -107,7 +107,8 @@ def approve_recovery(
     )
     if recovery_id not in offered_ids:
         raise HTTPException(409, f"no stalled region has recovery_id {recovery_id} any more")
-    tablet_map.annotations.add_recovery_id(recovery_id)
+    replaces_holders = status is not None and recovery_id == status.marker_recovery_id
+    tablet_map.annotations.add_recovery_id(recovery_id, replaces_holders=replaces_holders)
 
 
 @router.delete("/missing-marker-sorties/{number}", status_code=204)

@@ -8,8 +8,13 @@ from fastapi.concurrency import run_in_threadpool
 from pydantic import Field
 
 from tilemesh.protocol.site import MAX_LATITUDE_DEG, MIN_LATITUDE_DEG
-from tilemesh.viewer.api.annotations import PENDING_RESPONSES, ConfirmationDependency
+from tilemesh.viewer.api.annotations import (
+    CHECK_COMPLETENESS,
+    PENDING_RESPONSES,
+    ConfirmationDependency,
+)
 from tilemesh.viewer.api.dependencies import (
+    VERIFY_MARKERS,
     ApiModel,
     Coordinate,
     MapDependency,
@@ -37,6 +42,8 @@ class SiteAnswer(ApiModel):
     """Null if neither the plan nor an operator has set one."""
     has_conflict: bool
     """Tablets that were out of contact have set different ones. The last is in force."""
+    changed_s: float | None
+    """The mission time at which an operator last set or reset it."""
 
 
 class Point(ApiModel):
@@ -52,11 +59,14 @@ class KnownPoints(ApiModel):
     """The ellipsoidal height of z = 0. Default: the one in force, if any."""
 
 
-@router.get("/site")
+@router.get("/site", dependencies=[VERIFY_MARKERS, CHECK_COMPLETENESS])
 def get_site(tablet_map: MapDependency) -> SiteAnswer:
-    """The origin and the heading of the local coordinates."""
+    """The origin and the heading of the local coordinates. See `Tilemesh-May-Be-Partial`."""
     has_conflict = len(tablet_map.annotations.read_georeferences()) > 1
-    return SiteAnswer(georeference=tablet_map.read_georeference(), has_conflict=has_conflict)
+    changed_s = tablet_map.annotations.read_georeference_time()
+    return SiteAnswer(
+        georeference=tablet_map.read_georeference(), has_conflict=has_conflict, changed_s=changed_s
+    )
 
 
 @router.put("/site", responses=PENDING_RESPONSES)
@@ -89,11 +99,11 @@ async def reset_site(
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
 
 
-@router.get("/coordinates")
+@router.get("/coordinates", dependencies=[VERIFY_MARKERS, CHECK_COMPLETENESS])
 def get_coordinates(
     tablet_map: MapDependency, x: _Offset, y: _Offset, z: _Offset = 0
 ) -> Coordinates:
-    """A local position in WGS84 and UTM."""
+    """A local position in WGS84 and UTM. See the header `Tilemesh-May-Be-Partial`."""
     georeference = tablet_map.require_georeference()
     (longitude_deg, latitude_deg, height_m), (easting_m, northing_m, _) = np.vstack(
         [georeference.convert_to_wgs84((x, y, z)), georeference.convert_to_utm((x, y, z))]

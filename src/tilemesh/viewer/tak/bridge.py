@@ -24,6 +24,7 @@ _DEFAULT_PORTS: Final = {"tcp": 8087, "tls": 8089}
 
 class _Site(msgspec.Struct):
     georeference: Georeference | None
+    changed_s: float | None = None
 
 
 class _Status(msgspec.Struct):
@@ -35,10 +36,11 @@ class _Status(msgspec.Struct):
 class TabletReader:
     def __init__(self, url: str) -> None:
         self._fetch = TabletClient(url).fetch_json
+        self._site: _Site | None = None
 
     def read_items(self) -> tuple[list[events.Item], bool]:
         """Return the items, and whether some may be missing from them."""
-        site = self._fetch("site", _Site)[0].georeference
+        site = self._read_site().georeference
         if site is None:
             raise ValueError("the map has no coordinates yet; see docs/coordinates.md")
         status = self._fetch("status?accepts_rollback=true", _Status)[0]
@@ -52,6 +54,14 @@ class TabletReader:
             *events.iterate_drone_items(prefix, site, drones),
         ]
         return items, is_partial or lacks_people
+
+    def _read_site(self) -> _Site:
+        """Keep the last origin while a tablet that has lost its disk may have an older one."""
+        known = self._site
+        site, is_partial = self._fetch(f"site?accepts_rollback={known is not None}", _Site)
+        is_older = known and is_partial and (site.changed_s or 0.0) < (known.changed_s or 0.0)
+        self._site = known if known and is_older else site
+        return self._site
 
 
 class TakConnection:

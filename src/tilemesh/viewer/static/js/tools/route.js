@@ -129,8 +129,8 @@ function listVerificationItems(route) {
 }
 
 /** Returns whether the tablet has newer tiles along `route` than those that it was found in. */
-function isOutdated({ nearby_tiles: tiles, nearby_sequences: sequences }) {
-  const isNewer = (tile, index) => parseInt(state.status.tile_sequences[tile]) > sequences[index];
+function isOutdated({ nearby_tiles: tiles, nearby_versions: versions }) {
+  const isNewer = (tile, index) => state.status.tile_versions[tile] > versions[index];
   return state.layout.is_live && tiles.some(isNewer);
 }
 
