@@ -23,8 +23,8 @@ from tilemesh.protocol.pose_error import PoseState
 from tilemesh.replication.registers.messages import RegisterReply
 from tilemesh.replication.registers.writes import Registers, Writer
 
-FIGURE_COUNT = 3
-"""Of the small world's four. No flight comes near enough for the last to fill four pixels."""
+FIGURE_COUNT = 4
+"""All of the small world's."""
 
 
 def list_candidates(swarm):

@@ -22,3 +22,4 @@ So a view's temperature now omits its warmest tenth, and a track is hot only if 
 The same flight searched 7,319 cells instead of 8,504. Of 200 solid people among rubble, one pass finds 192, and 191 before.
 
 **Test.** `tests/model/test_person_visibility.py`, of whose 103 cases 71 failed before. It includes 60 seeded scenes from -10 to 30 °C.
+The small world of `tests/nodes/test_people.py` now has all four figures listed, instead of three, and those tests require that.

@@ -42,7 +42,9 @@ _PICTURE_RADIUS_M: Final = 1.1
 _MAX_SEARCH_PIXEL_M2: Final = 0.1
 """A third of a body fills over two such pixels."""
 _WARM_RADIUS_M: Final = 0.9
-_GAP_WINDOW_PIXELS: Final = 5
+_GAP_PIXELS: Final = 3
+"""A row of this many pixels without a reading may hide a body."""
+_GAP_WINDOW_PIXELS: Final = 5, 7
 _MAX_WARM_POINT_COUNT: Final = 32
 _DISTANCE_OPERATIONS: Final = 9 * math.prod(pixels.SHAPE)
 _MIN_SEARCH_UPWARD_SHARE: Final = 0.7
@@ -121,7 +123,7 @@ class PersonDetector:
     ) -> NDArray[np.bool_]:
         """Return the pixels near what may be a person, whom the cues reject or cannot measure."""
         has_point = np.isfinite(geometry.points[..., 0])
-        is_gap = ndimage.binary_opening(~(has_point & np.isfinite(image)), np.ones((1, 3)))
+        is_gap = ndimage.minimum_filter1d(~(has_point & np.isfinite(image)), _GAP_PIXELS)
         is_doubtful = ndimage.maximum_filter(is_gap | (is_warm & ~has_point), _GAP_WINDOW_PIXELS)
         sources = [entry.track.position for entry in self._entries]
         points = geometry.points[is_warm & has_point]
