@@ -195,9 +195,7 @@ def test_released_samples_count_as_shed_only_if_their_delta_is_lost(start_swarm,
     swarm.run_for(60)
     for scout in map(swarm.get_node, swarm.scout_ids):
         memory_bytes = scout.get_memory_bytes()
-        scout._available_memory_bytes, limit_bytes = 0, scout._available_memory_bytes
-        scout._enforce_memory_limit(swarm.now)
-        scout._available_memory_bytes = limit_bytes
+        exhaust_memory(swarm, scout)
         assert scout._writer.list_withheld_deltas()
         assert not any(delta.samples for delta in scout._writer.list_withheld_deltas())
         assert scout.get_memory_bytes() < memory_bytes
@@ -206,4 +204,32 @@ def test_released_samples_count_as_shed_only_if_their_delta_is_lost(start_swarm,
     counts = count_samples(swarm)
     assert counts["shed"] > shed_count
     assert counts["applied"] > 0
+    assert counts.pop("observed") == counts.total()
+
+
+def exhaust_memory(swarm, scout):
+    scout._available_memory_bytes, limit_bytes = 0, scout._available_memory_bytes
+    scout._enforce_memory_limit(swarm.now)
+    scout._available_memory_bytes = limit_bytes
+
+
+def test_withheld_deltas_take_a_few_bytes_each_and_are_all_acknowledged(start_swarm, floors):
+    """Otherwise a long outage of the tablet fills the memory, and all new samples are shed."""
+    swarm = start_swarm(*SWARM, "drain_s=400")
+    swarm.run_for(120)
+    assert len(list_withheld_ids(swarm)) > 150
+    scouts = list(map(swarm.get_node, swarm.scout_ids))
+    for scout in scouts:
+        exhaust_memory(swarm, scout)
+        assert not scout.get_status()["is_drained"]
+    shard_count = len(set(swarm.placement.tile_shards))
+    assert all(len(scout._writer.list_withheld_deltas()) <= shard_count for scout in scouts)
+    assert sum(scout._evidence.delta_bytes for scout in scouts) < 2000 * shard_count * len(scouts)
+    swarm.run_for(60)
+    floors.append(1)
+    swarm.drain()
+    submitted_ids = {submit["delta"] for submit in swarm.read_history("submit")}
+    assert sorted(ack["delta"] for ack in swarm.read_history("ack")) == sorted(submitted_ids)
+    counts = count_samples(swarm)
+    assert not counts["buffered"]
     assert counts.pop("observed") == counts.total()

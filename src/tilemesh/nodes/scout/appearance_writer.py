@@ -86,9 +86,8 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     ) -> None:
         directory = DirectoryCopy(context, directory)
         reader = TileReader(context, directory, geometry.versions, Quality.EVIDENCE, cache_bytes=0)
-        super().__init__(context, directory, reader)
+        super().__init__(context, evidence.ledger, directory, reader)
         self._evidence = evidence
-        self._ledger = evidence.ledger
         self._geometry = geometry
         self._forecast = forecast
         self._step = compute_quantizer_step(context.plan)
@@ -117,7 +116,7 @@ class AppearanceWriter(TileWriter[_AppearanceDelta]):
     def is_drained(self) -> bool:
         tiles = self._list_bulk_tiles() + self._list_marking_tiles()
         has_features = bool(tiles) and not self._evidence.is_unverified
-        has_writes = bool(self.list_tiles() or self.list_withheld_deltas())
+        has_writes = bool(self.list_tiles()) or self.has_withheld_deltas
         return not (self.store.has_samples or has_features or has_writes)
 
     def add_samples(

@@ -6,7 +6,8 @@ from typing import Final, Protocol
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.late_errors import RecentWrites
-from tilemesh.protocol.messages import DeltaId, Outcome, Status, Submit
+from tilemesh.nodes.scout.withheld_writes import PackedDelta
+from tilemesh.protocol.messages import DeltaId, Outcome, Quality, Status, Submit
 
 _DELTA_OVERHEAD_BYTES: Final = 600
 
@@ -48,6 +49,13 @@ class DeltaLedger:
         if self.attachment:
             payload = self.attachment.extend_payload(tile, base, payload)
         return Submit(delta_id, tile, base_version, base.quality, sample_count, model_hash, payload)
+
+    def restore_submit(self, delta: PackedDelta) -> Submit:
+        """Return one that names `delta`. It has no payload, and must not be sent."""
+        context, (sequence, tile, base_version, sample_count, _) = self._context, delta
+        delta_id = DeltaId(context.node_id, context.platform.boot_id, sequence)
+        model_hash = context.model.model_hash
+        return Submit(delta_id, tile, base_version, Quality.EVIDENCE, sample_count, model_hash, b"")
 
     def record_submit(
         self, delta: FrozenDelta, replaces: list[DeltaId], first_seen_s: float | None = None

@@ -19,6 +19,7 @@ from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, 
 from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
+from tilemesh.nodes.scout.withheld_writes import PackedDelta
 from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.hardware import SensorFrame
 from tilemesh.protocol.messages import DeltaId, Outcome, Status
@@ -290,6 +291,15 @@ class Evidence:
         """They count as shed if the shard loses `delta` before it acknowledges it."""
         self.delta_bytes -= delta.evidence_bytes
         delta.samples, delta.evidence_bytes = None, 0
+
+    def release_delta(self, delta: Delta) -> None:
+        """Its samples count as buffered until `count_outcome`."""
+        self.delta_bytes -= delta.nbytes
+
+    def count_outcome(self, delta: PackedDelta, is_applied: bool) -> None:
+        self._delta_sample_count -= delta.sample_count + delta.redundant_count
+        self._sample_counts["applied" if is_applied else "shed"] += delta.sample_count
+        self._sample_counts["redundant" if is_applied else "shed"] += delta.redundant_count
 
     def resolve_delta(self, delta: Delta, outcome: Outcome) -> None:
         """Apply a final `outcome`. A stale delta's samples return to the buffer for a rebase."""

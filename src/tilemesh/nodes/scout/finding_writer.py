@@ -63,8 +63,8 @@ class FindingWriter(TileWriter[FrozenDelta]):
         self._geometry_directory, directory = directory, DirectoryCopy(context, directory)
         request_id = context.platform.boot_id // 2  # A draw would change every other mission.
         reader = TileReader(context, directory, versions, Quality.EVIDENCE, 0, request_id)
-        super().__init__(context, directory, reader)
-        self._ledger, ledger.attachment = ledger, self
+        super().__init__(context, ledger, directory, reader)
+        ledger.attachment = self
         self._reports: dict[int, tuple[PersonReport, ...]] = {}
         self._searches: dict[int, _Search] = {}
         """The least recently grown first."""

@@ -11,9 +11,10 @@ from tilemesh.nodes.scout.forecast import GainForecast
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.tile_reader import TileReader
 from tilemesh.nodes.scout.tile_writer import TileWriter
+from tilemesh.nodes.scout.withheld_writes import PackedDelta
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
-from tilemesh.protocol.messages import Outcome, Quality
+from tilemesh.protocol.messages import Outcome, Quality, Status
 
 _BASE_CACHE_BYTES: Final = 48_000
 _VISIBLE_TILE_COUNT: Final = 16
@@ -49,7 +50,7 @@ class GeometryWriter(TileWriter[Delta]):
         self.versions: dict[int, int] = {}
         quality = Quality.GEOMETRY if context.plan.base == "fetched" else Quality.EVIDENCE
         reader = TileReader(context, directory, self.versions, quality, _BASE_CACHE_BYTES)
-        super().__init__(context, directory, reader)
+        super().__init__(context, evidence.ledger, directory, reader)
         plan = context.plan
         viewer_count = len(plan.scout_ids) * min(1.0, _VISIBLE_TILE_COUNT / plan.grid.tile_count)
         self._is_crowded = viewer_count > max(plan.max_base_age, _CROWD_COUNT)
@@ -117,6 +118,15 @@ class GeometryWriter(TileWriter[Delta]):
 
     def _release_evidence(self, delta: Delta) -> None:
         self._evidence.release_samples(delta)
+
+    def _pack_delta(self, delta: Delta) -> PackedDelta:
+        self._evidence.release_delta(delta)
+        redundant_count = delta.sample_count - delta.submit.sample_count
+        return super()._pack_delta(delta)._replace(redundant_count=redundant_count)
+
+    def _resolve_packed_delta(self, delta: PackedDelta, outcome: Outcome) -> None:
+        super()._resolve_packed_delta(delta, outcome)
+        self._evidence.count_outcome(delta, outcome.status == Status.APPLIED)
 
     def _check_novelty(self, now: float, tile: int, view: TileView) -> bool:
         """Return whether the evidence on `tile` adds enough to `view`, or corrects enough of it."""

@@ -132,6 +132,9 @@ class Scout(MeshNode):
                 or evidence.pack_buffer()
                 or self._appearance.release_withheld_evidence()
                 or self._writer.release_withheld_evidence()
+                or self._appearance.pack_withheld_deltas()
+                or self._writer.pack_withheld_deltas()
+                or self._verification.pack_withheld_deltas()
                 or self._verification.release_memory()
                 or appearance.release_memory()
                 or self._findings.release_memory()
@@ -250,7 +253,9 @@ class Scout(MeshNode):
             "backlog_sent_bytes": self._writer.backlog_sent_bytes,
             "pending_tiles": len(evidence.pending),
             "pending_novelty_m2": round(sum(p.novelty_m2 for p in evidence.pending.values()), 1),
-            "is_drained": not (has_work or evidence.delta_bytes),
+            "is_drained": not (
+                has_work or evidence.delta_bytes or self._writer.has_withheld_deltas
+            ),
         }
 
     def _track_attachment(self, now: float) -> None:

@@ -22,9 +22,9 @@ from tilemesh.model.field.views import TileView
 from tilemesh.network.load import compute_load_factor
 from tilemesh.network.round_trip import RoundTripEstimator
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.scout.delta_ledger import FrozenDelta
+from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
 from tilemesh.nodes.scout.tile_reader import TileReader
-from tilemesh.nodes.scout.withheld_writes import WithheldWrites
+from tilemesh.nodes.scout.withheld_writes import PackedDelta, WithheldWrites
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import TrafficClass
@@ -72,6 +72,8 @@ class _Write(Generic[_Delta]):
     write_class: WriteClass
     request: ReadRequest | None = None
     delta: _Delta | None = None
+    packed: PackedDelta | None = None
+    """Stands for a withheld `delta` that has been freed."""
     target: int = 0
     deadline_s: float = 0.0
     is_answered: bool = True
@@ -89,8 +91,15 @@ class _Write(Generic[_Delta]):
 
 
 class TileWriter(ABC, Generic[_Delta]):
-    def __init__(self, context: NodeContext, directory: ShardDirectory, reader: TileReader) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        ledger: DeltaLedger,
+        directory: ShardDirectory,
+        reader: TileReader,
+    ) -> None:
         self._context = context
+        self._ledger = ledger
         self._directory = directory
         self._reader = reader
         self._writes: dict[int, _Write[_Delta]] = {}
@@ -116,6 +125,7 @@ class TileWriter(ABC, Generic[_Delta]):
             self._reader.nbytes
             + len(self._writes) * _WRITE_BYTES
             + sum(1 + len(withheld.writes) for withheld in self._withheld.values()) * _WRITE_BYTES
+            + sum(withheld.packed_bytes for withheld in self._withheld.values())
             + (len(self._round_trips) + len(self._resume_s)) * _ESTIMATOR_BYTES
             + sum(_WRITE_BYTES + len(reply.view.data) for reply in self._replies.values())
         )
@@ -124,6 +134,11 @@ class TileWriter(ABC, Generic[_Delta]):
     def has_replies(self) -> bool:
         """While this holds, call `process_reply` instead of `poll` and `suspend_writes`."""
         return bool(self._replies)
+
+    @property
+    def has_withheld_deltas(self) -> bool:
+        is_queried = any(write.packed for write in self._writes.values())
+        return is_queried or not all(withheld.is_empty for withheld in self._withheld.values())
 
     def count_active_writes(self, write_class: WriteClass) -> int:
         """Count the writes in `write_class`, except those stalled on an unreachable shard."""
@@ -151,6 +166,17 @@ class TileWriter(ABC, Generic[_Delta]):
             return False
         self._release_evidence(delta)
         return True
+
+    def pack_withheld_deltas(self) -> bool:
+        """Free all but each shard's oldest; return False if there were none."""
+        has_packed = False
+        for withheld in self._withheld.values():
+            for write in [w for w in withheld.writes[1:] if not w.withdrawal_epoch]:
+                if packed := self._pack_delta(write.delta) if write.delta else write.packed:
+                    withheld.add_packed_delta(packed)
+                withheld.writes.remove(write)
+                has_packed = True
+        return has_packed
 
     def get_delta_bytes(self, tile: int) -> int:
         write = self._writes.get(tile)
@@ -191,7 +217,7 @@ class TileWriter(ABC, Generic[_Delta]):
 
     def suspend_writes(self) -> None:
         """Cancel reads when the link is lost. Sent deltas are offered once it is back."""
-        self._writes = {tile: write for tile, write in self._writes.items() if write.delta}
+        self._writes = {tile: write for tile, write in self._writes.items() if not write.request}
         for write in self._writes.values():
             write.is_answered, write.deadline_s, write.first_request = True, -math.inf, None
 
@@ -241,16 +267,21 @@ class TileWriter(ABC, Generic[_Delta]):
         withheld = self._withheld[shard]
         if now < withheld.query_at or any(w.is_committed for w in self._list_shard_writes(shard)):
             return
+        query_count = _MAX_BATCH_TILE_COUNT if withheld.is_released else 1
+        while len(withheld.writes) < query_count and (packed := withheld.pop_packed_delta()):
+            write = _Write[_Delta](
+                packed.tile, WriteClass.BACKLOG, packed=packed, is_committed=True
+            )
+            withheld.writes.append(write)
         idle_writes: dict[int, _Write[_Delta]] = {}
         for write in withheld.writes:  # A tablet archives the oldest first.
             if write.tile not in self._writes:
                 idle_writes.setdefault(write.tile, write)
-        query_count = _MAX_BATCH_TILE_COUNT if withheld.is_released else 1
         for write in list(idle_writes.values())[:query_count]:
             withheld.writes.remove(write)
             self._writes[write.tile] = write
             self._transmit(now, write, sends_payload=False)
-        if withheld.is_released and not withheld.writes:
+        if withheld.is_released and withheld.is_empty:
             del self._withheld[shard]
 
     def _count_window_writes(self, shard: int, write_class: WriteClass) -> int:
@@ -279,6 +310,15 @@ class TileWriter(ABC, Generic[_Delta]):
     def _list_shard_writes(self, shard: int) -> list[_Write[_Delta]]:
         return [write for write in self._writes.values() if self._get_shard(write.tile) == shard]
 
+    def _get_submit(self, write: _Write[_Delta]) -> Submit | None:
+        if write.packed:
+            return self._ledger.restore_submit(write.packed)
+        return write.delta.submit if write.delta else None
+
+    def _is_answered_by(self, write: _Write[_Delta], outcome: Outcome) -> bool:
+        submit = self._get_submit(write)
+        return submit is not None and submit.delta_id == outcome.delta_id
+
     def _find_read(self, request_id: int) -> _Write[_Delta] | None:
         return next(
             (w for w in self._writes.values() if w.request and w.request.request_id == request_id),
@@ -299,13 +339,12 @@ class TileWriter(ABC, Generic[_Delta]):
 
     def _transmit(self, now: float, write: _Write[_Delta], *, sends_payload: bool) -> None:
         message: ReadRequest | Submit | OutcomeQuery | None = write.request
-        if write.delta is not None:
-            submit = write.delta.submit
+        if submit := self._get_submit(write):
             query_fields = submit.delta_id, submit.tile, submit.base_version
             if write.withdrawal_epoch:
                 message = Withdrawal(*query_fields, submit.model_hash, write.withdrawal_epoch)
             else:
-                message = submit if sends_payload else OutcomeQuery(*query_fields)
+                message = submit if sends_payload and write.delta else OutcomeQuery(*query_fields)
         assert message is not None
         route = self._directory.get_tile_route(write.tile)
         write.target = route.target
@@ -436,16 +475,24 @@ class TileWriter(ABC, Generic[_Delta]):
     def _release_evidence(self, delta: _Delta) -> None:
         """Free what `delta` keeps in order to be fitted again, and zero its `evidence_bytes`."""
 
+    def _pack_delta(self, delta: _Delta) -> PackedDelta:
+        """`delta` is freed, and `_resolve_packed_delta` gets its outcome."""
+        submit = delta.submit
+        fields = submit.tile, submit.base_version, submit.sample_count
+        return PackedDelta(submit.delta_id.sequence, *fields, 0)
+
+    def _resolve_packed_delta(self, delta: PackedDelta, outcome: Outcome) -> None:
+        self._ledger.record_outcome(self._ledger.restore_submit(delta), outcome)
+
+    def _resolve_write(self, write: _Write[_Delta], outcome: Outcome) -> None:
+        if write.packed:
+            self._resolve_packed_delta(write.packed, outcome)
+        elif write.delta:
+            self._resolve_delta(write.delta, outcome)
+
     def _handle_outcome(self, now: float, source: int, outcome: Outcome) -> None:
-        write = next(
-            (
-                w
-                for w in self._writes.values()
-                if w.delta and w.delta.submit.delta_id == outcome.delta_id
-            ),
-            None,
-        )
-        if write is None or write.delta is None:
+        write = next((w for w in self._writes.values() if self._is_answered_by(w, outcome)), None)
+        if write is None:
             if outcome.status == Status.APPLIED:
                 self._finish_withheld_write(now, outcome)
             return
@@ -460,37 +507,37 @@ class TileWriter(ABC, Generic[_Delta]):
             delay_s = min(_RETRY_DELAY_S + _BUSY_SHARE * (now - write.busy_s), _MAX_TIMEOUT_S)
             write.deadline_s = now + delay_s + self._round_trips[shard].smoothed_s
         elif outcome.status == Status.UNKNOWN:
-            if source == write.target and not self._context.mesh.is_queued(source, write.tile):
+            if (
+                write.delta
+                and source == write.target
+                and not self._context.mesh.is_queued(source, write.tile)
+            ):
                 self._transmit(now, write, sends_payload=True)
         else:
-            self._finish_write(now, write, write.delta, outcome)
+            self._finish_write(now, write, outcome)
 
     def _finish_withheld_write(self, now: float, outcome: Outcome) -> None:
         """Take an acknowledgement that the leader has sent unasked."""
         for shard, withheld in self._withheld.items():
             for write in withheld.writes:
-                is_match = write.delta and write.delta.submit.delta_id == outcome.delta_id
                 is_void = get_epoch(outcome.version) < write.withdrawal_epoch
-                if write.delta and is_match and not is_void:
+                if self._is_answered_by(write, outcome) and not is_void:
                     withheld.remove_write(now, write)
-                    if not withheld.writes:
+                    if withheld.is_empty:
                         del self._withheld[shard]
                     self._reader.record_version(write.tile, outcome.version)
-                    self._resolve_delta(write.delta, outcome)
+                    self._resolve_write(write, outcome)
                     return
 
-    def _finish_write(
-        self, now: float, write: _Write[_Delta], delta: _Delta, outcome: Outcome
-    ) -> None:
-        shard = self._get_shard(write.tile)
+    def _finish_write(self, now: float, write: _Write[_Delta], outcome: Outcome) -> None:
+        shard, delta = self._get_shard(write.tile), write.delta
         del self._writes[write.tile]
         self._reader.record_version(write.tile, outcome.version)
-        if (
-            outcome.status == Status.APPLIED or outcome.status.is_withheld
-        ) and not write.is_committed:
+        is_applied = outcome.status == Status.APPLIED or outcome.status.is_withheld
+        if delta and is_applied and not write.is_committed:
             write.is_committed = True
             self._record_commit(delta, outcome.version)
-        if outcome.status == Status.UNARCHIVED and delta.evidence_bytes:
+        if delta and outcome.status == Status.UNARCHIVED and delta.evidence_bytes:
             self._release_evidence(delta)  # If the radios stop first, this scout's does too.
         if outcome.status.is_withheld:
             write.timeout_count, write.busy_s = 0, math.inf
@@ -499,4 +546,4 @@ class TileWriter(ABC, Generic[_Delta]):
             return
         if write.is_committed and shard in self._withheld:
             self._withheld[shard].release_writes(now)
-        self._resolve_delta(delta, outcome)
+        self._resolve_write(write, outcome)

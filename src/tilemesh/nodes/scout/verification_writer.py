@@ -99,8 +99,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
     ) -> None:
         directory = DirectoryCopy(context, directory)
         reader = TileReader(context, directory, versions, Quality.EVIDENCE, cache_bytes=0)
-        super().__init__(context, directory, reader)
-        self._ledger = ledger
+        super().__init__(context, ledger, directory, reader)
         self.store = VerificationStore(context.plan.grid, context.platform.charge_operations)
         self._tiles: dict[int, _Tile] = {}
         self._held_gains: dict[int, Bytes] = {}
@@ -133,7 +132,7 @@ class VerificationWriter(TileWriter[FrozenDelta]):
     @property
     def is_drained(self) -> bool:
         has_tiles = self._tiles or self._late_radii_m or self.list_tiles()
-        return not (has_tiles or self.list_withheld_deltas())
+        return not (has_tiles or self.has_withheld_deltas)
 
     def add_frame(self, now: float, frame: SensorFrame, is_memory_low: bool) -> None:
         """Short of memory, a scout opens no page that it would have to close at once.

@@ -1,11 +1,13 @@
 """One shard's committed deltas whose acknowledgements are withheld, and when to ask about them.
 
 They occupy no tile and no write slot. One query stands for all of them, at a growing interval.
-Once a query is answered with an acknowledgement, all of them are due.
+Once a query is answered with an acknowledgement, all of them are due. Short of memory, a scout
+keeps only what names them.
 """
 
 import math
-from typing import Final, Generic, TypeVar
+from array import array
+from typing import Final, Generic, NamedTuple, TypeVar
 
 _MIN_QUERY_INTERVAL_S: Final = 4.0
 _MAX_QUERY_INTERVAL_S: Final = 30.0
@@ -15,13 +17,40 @@ _QUERY_INTERVAL_FRACTION: Final = 0.5
 _Write = TypeVar("_Write")
 
 
+class PackedDelta(NamedTuple):
+    """A committed delta without its payload."""
+
+    sequence: int
+    tile: int
+    base_version: int
+    sample_count: int
+    redundant_count: int
+
+
 class WithheldWrites(Generic[_Write]):
     def __init__(self, now: float, closing_s: float) -> None:
         """From `closing_s` on, little radio time is left, and nothing else needs it."""
         self._closing_s = closing_s
         self.writes: list[_Write] = []
+        self._packed_fields = array("I")
         self._withheld_at = now
         self.query_at = math.inf
+
+    @property
+    def is_empty(self) -> bool:
+        return not (self.writes or self._packed_fields)
+
+    @property
+    def packed_bytes(self) -> int:
+        return self._packed_fields.itemsize * len(self._packed_fields)
+
+    def add_packed_delta(self, delta: PackedDelta) -> None:
+        self._packed_fields.extend(delta)
+
+    def pop_packed_delta(self) -> PackedDelta | None:
+        fields = self._packed_fields[: len(PackedDelta._fields)]
+        del self._packed_fields[: len(fields)]
+        return PackedDelta(*fields) if fields else None
 
     @property
     def is_released(self) -> bool:
