@@ -50,7 +50,7 @@ def find_violations(seed, output_directory):
     return audit_run(directory.path).violations + replay_run(directory.path).mismatches
 
 
-def main(first_seed, seed_count):
+def search_seeds(find_violations, first_seed, seed_count):
     failure_count = 0
     for seed in range(first_seed, first_seed + seed_count):
         with tempfile.TemporaryDirectory() as path:
@@ -61,4 +61,4 @@ def main(first_seed, seed_count):
 
 
 if __name__ == "__main__":
-    sys.exit(main(*map(int, sys.argv[1:])))
+    sys.exit(search_seeds(find_violations, *map(int, sys.argv[1:])))

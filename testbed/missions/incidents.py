@@ -7,6 +7,8 @@ from unittest import mock
 import msgspec
 
 from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.runtime import sorties
 from tilemesh.runtime.faults.injector import FaultInjector
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
@@ -51,6 +53,26 @@ def patch_landings(entrance):
     return mock.patch(target, return_value=entrance)
 
 
+def patch_preparing_tablet():
+    """The operator prepares each sortie at its entrance, whatever `sortie` says of that tablet."""
+    choose_tablet = sorties.choose_preparing_tablet
+
+    def choose_local_tablet(mission, histories):
+        get_position, entrance = mission.plan.get_start_position, mission.plan.entrance
+        local = {n: history for n, history in histories.items() if get_position(n) == entrance}
+        return choose_tablet(mission, local or histories)
+
+    return mock.patch.object(sorties, "choose_preparing_tablet", choose_local_tablet)
+
+
+def flip_bit(path, offset):
+    with path.open("r+b") as file:
+        file.seek(offset)
+        (value,) = file.read(1)
+        file.seek(offset)
+        file.write(bytes([value ^ 0x10]))
+
+
 def keep_destroyed_logs():
     """Let the audit verify reads of deltas that were destroyed before their acknowledgement.
 
@@ -67,15 +89,19 @@ def keep_destroyed_logs():
 
 
 def create_recovering_options(output_directory):
-    """The operator of a single tablet approves every recovery that it offers."""
+    """The operator of tablet 0 approves every recovery that it offers."""
     tablets = []
+
+    def record_tablet(node, *_):
+        if node._context.node_id == TABLET_ID:
+            tablets.append(node)
 
     def approve_recoveries(t, telemetry):
         with closing(RunDirectory(output_directory).open_database("tablet")) as database:
             stalls = TabletStore(database).read_status().stalls
         tablets[-1].approve_recoveries([stall.recovery_id for stall in stalls])
 
-    return RunOptions(monitor=approve_recoveries, tablet_hook=lambda n, *_: tablets.append(n))
+    return RunOptions(monitor=approve_recoveries, tablet_hook=record_tablet)
 
 
 def read_last_status(directory, name):

@@ -7,6 +7,7 @@ version and the CRC-32 of its cells.
 
 import json
 import re
+import shutil
 import signal
 import tarfile
 import zlib
@@ -17,8 +18,14 @@ import pytest
 from typer.testing import CliRunner
 
 from testbed.cli.commands import start_command
+from testbed.missions.incidents import flip_bit
 from tilemesh import api
 from tilemesh.cli.main import app
+from tilemesh.replication.checkpoint.lineage import list_missing_deltas
+from tilemesh.replication.checkpoint.manifest import decode_manifest
+from tilemesh.runtime.history_files import open_history
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.errors import ScenarioError
 
 MARKERS = [
     (1, "victim", "Two people, one conscious"),
@@ -65,3 +72,72 @@ def test_view_serves_the_markers_of_both_sorties_under_their_numbers(site_direct
         finally:
             server.send_signal(signal.SIGINT)
     assert [(marker["number"], marker["kind"], marker["text"]) for marker in markers] == MARKERS
+
+
+def prepare_sortie(site_directory, *options):
+    """Return the result of the command, and the plan that the site then has."""
+    output = "--output", site_directory.with_name("drones"), "--number", 2, "--off-for", 1000
+    arguments = map(str, ("sortie", site_directory, *output, *options))
+    result = CliRunner().invoke(app, list(arguments), catch_exceptions=False)
+    return result, RunDirectory(site_directory).read_current_plan()
+
+
+def list_manifest_deltas(plan):
+    return sorted(str(delta_id) for entry in decode_manifest(plan) for delta_id in entry.delta_ids)
+
+
+def list_replayed_deltas(site_directory):
+    lines = site_directory.with_name("replay.jsonl").read_text().splitlines()
+    return sorted({json.loads(line)["delta"] for line in lines})
+
+
+def damage_archives(site_directory):
+    flip_bit(site_directory / "nodes/tablet/node.archive-1", 30)
+    (site_directory / "nodes/tablet-1/node.archive-1").unlink()
+
+
+def test_further_sortie_includes_every_delta_and_restores_none_again(site_directory):
+    result, plan = prepare_sortie(site_directory)
+    assert result.exit_code == 0, result.output
+    assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
+    history = open_history(site_directory / "nodes/tablet-1/node.sqlite", plan)
+    for tile in range(plan.grid.tile_count):
+        assert list_missing_deltas(history, tile, plan.sortie.first_epoch) == ([], True)
+
+
+@pytest.mark.parametrize("sortie", [0, 1])
+def test_tablet_under_the_released_plans_restores_nothing_again(site_directory, sortie):
+    plan = RunDirectory(site_directory).read_plan().list_logged_sorties()[sortie]
+    history = open_history(site_directory / "nodes/tablet/node.sqlite", plan)
+    for tile in range(plan.grid.tile_count):
+        assert list_missing_deltas(history, tile, plan.sortie.first_epoch) == ([], True)
+
+
+def test_further_sortie_reads_the_landed_disks_if_the_archives_are_damaged(site_directory):
+    damage_archives(site_directory)
+    result, plan = prepare_sortie(site_directory)
+    assert result.exit_code == 0, result.output
+    assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
+
+
+def test_further_sortie_asks_before_it_omits_deltas(site_directory):
+    other = shutil.copytree(site_directory, site_directory.with_name("other"))
+    damage_archives(site_directory)
+    for path in site_directory.glob("nodes/replica-*"):
+        shutil.rmtree(path)
+    result, plan = prepare_sortie(site_directory)
+    assert (result.exit_code, plan.sortie.number) == (1, 1)
+    assert "its archive of sortie 1 is damaged" in result.output
+    result, plan = prepare_sortie(site_directory, "--gather", other)
+    assert result.exit_code == 0, result.output
+    assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
+
+
+def test_plan_with_a_damaged_manifest_is_refused(site_directory):
+    prepare_sortie(site_directory)
+    path = site_directory / "sorties/plan-2.json"
+    plan = json.loads(path.read_text())
+    plan["sortie"]["manifest"] = plan["sortie"]["manifest"][4:]
+    path.write_text(json.dumps(plan))
+    with pytest.raises(ScenarioError, match=r"plan-2\.json is damaged"):
+        RunDirectory(site_directory).read_plan()

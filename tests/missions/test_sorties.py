@@ -2,9 +2,7 @@
 
 import math
 import shutil
-from contextlib import closing
 from operator import attrgetter
-from unittest import mock
 
 import msgspec
 import pytest
@@ -16,6 +14,7 @@ from testbed.missions.incidents import (
     list_sorties,
     load_incident,
     patch_landings,
+    patch_preparing_tablet,
     read_last_status,
     simulate_incident,
 )
@@ -23,13 +22,14 @@ from testbed.viewer.clients import create_client
 from tilemesh.api import evaluate_mission, run_mission
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
-from tilemesh.nodes.tablet.sortie_start import build_checkpoint
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.messages import Segment
+from tilemesh.replication.checkpoint.lineage import rebuild_tile
 from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.runtime.archive_files import read_archives, read_checkpoint
-from tilemesh.runtime.disk import SqliteDisk, open_node_file
+from tilemesh.runtime.disk import open_node_file
+from tilemesh.runtime.history_files import open_history
 from tilemesh.runtime.records import OutageRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import read_tablet_views
@@ -53,7 +53,9 @@ FAULTS = [
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
     path = tmp_path_factory.mktemp("sorties") / "run"
-    return simulate_incident(path, *SORTIE_OVERRIDES, "building.collapse=0", **KEYS, faults=FAULTS)
+    overrides = *SORTIE_OVERRIDES, "building.collapse=0"
+    with patch_preparing_tablet():
+        return simulate_incident(path, *overrides, **KEYS, faults=FAULTS)
 
 
 def write_checkpoint(directory, plan, checkpoint):
@@ -136,7 +138,8 @@ def test_a_tablet_that_misses_a_sortie_restores_its_deltas_in_the_next(tmp_path)
         "duration_s": 100,
     }
     keys = KEYS | {"sorties": list_sorties(START_TIMES_S, (1, 1)), "faults": [FAULTS[0], outage]}
-    simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    with patch_preparing_tablet():
+        simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
     assert audit_run(tmp_path).violations == []
     rows = replay_run(tmp_path).applied
     assert any(get_epoch(row.base_version) == 0 and get_epoch(row.version) == 64 for row in rows)
@@ -153,11 +156,9 @@ def test_a_wiped_tablet_copies_the_earlier_sorties_and_outlives_the_others(tmp_p
     assert (audit.violations, audit.acknowledged_lost, audit.archive_count) == ([], 0, 3)
 
 
-def test_replicas_fetch_the_states_if_a_tablet_could_not_restore_all_deltas(tmp_path):
-    """No tablet is at their entrance. Each delta counts as many sorties' worth."""
+def test_sortie_from_an_entrance_without_a_tablet_starts_from_the_whole_map(tmp_path):
     keys = {"duration_s": 7300, "sorties": KEYS["sorties"][:1]}
-    with mock.patch("tilemesh.replication.checkpoint.selection._RESTORED_DELTA_BYTES", 10_000):
-        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
     assert audit_run(tmp_path).violations == []
     rows = [row for row in replay_run(tmp_path).applied if get_epoch(row.version)]
     assert all(get_epoch(row.base_version) for row in rows)
@@ -186,12 +187,11 @@ def test_run_that_stops_before_a_later_sortie_is_scored(tmp_path):
 def test_uncommitted_entries_are_in_no_checkpoint(directory, tmp_path):
     """A later leader may have replaced them, and other tablets would then be on another branch."""
     directory = RunDirectory(shutil.copytree(directory.path, tmp_path / "run"))
-    _, plan, next_plan = directory.read_plan().list_sorties()
+    plan = directory.read_plan().list_logged_sorties()[1]
 
     def build_origins():
-        path = directory.get_database_path("tablet")
-        with closing(SqliteDisk(path, None, use_fsync=False)) as disk:
-            return [tile.checkpoint.origin for tile in build_checkpoint(disk, next_plan)]
+        history = open_history(directory.get_database_path("tablet"), plan)
+        return [rebuild_tile(history, tile).entry.origin for tile in range(plan.grid.tile_count)]
 
     expected, archive = build_origins(), read_archives(directory, plan)["tablet"]
     shard, tree = max(archive.trees.items(), key=lambda item: item[1].end.index)
@@ -257,7 +257,9 @@ def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
     assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
 
 
-@pytest.mark.parametrize("tablets", [KEYS["tablets"], []], ids=["checkpoint", "blank checkpoint"])
+@pytest.mark.parametrize(
+    "tablets", [KEYS["tablets"], []], ids=["tablet at the entrance", "no tablet there"]
+)
 def test_scouts_correct_a_placement_error_before_they_write(tmp_path, tablets):
     sortie = {**list_sorties([7200], [1])[0], "placement_error_m": 0.5, "placement_error_deg": 5}
     keys = {"duration_s": 7260, "tablets": tablets, "sorties": [sortie]}

@@ -177,13 +177,14 @@ def _diagnose_shards(
 def _read_acknowledgements(
     directory: "RunDirectory", plan: MissionPlan
 ) -> dict[int, list[dict[str, Any]]]:
-    """Return the history's records of acknowledgements, by shard."""
+    """Return the history's records of the present sortie's acknowledgements, by shard."""
     from tilemesh.replication.sharding.placement import plan_shards
 
     tile_shards, records = plan_shards(plan).tile_shards, defaultdict(list)
     for client in directory.list_clients():
         for record in directory.read_history(client):
-            if record["event"] == "ack":
+            is_present = get_epoch(record.get("version") or 0) >= plan.sortie.first_epoch
+            if record["event"] == "ack" and is_present:
                 records[tile_shards[record["tile"]]].append(record)
     return records
 
@@ -216,10 +217,13 @@ def _describe_loss(
 ) -> str:
     from tilemesh.replication.sharding.diagnosis import list_restorable_ids
     from tilemesh.replication.sharding.placement import plan_shards
+    from tilemesh.runtime.archive_files import list_archived_deltas
 
     replica_names = {n: name for n, name in disk_names.items() if n in plan.replica_ids}
     with directory.open_databases(replica_names) as databases:
         held_ids = set(map(str, list_restorable_ids(databases.values(), shard)))
+    tablet_names = [name for n, name in disk_names.items() if n in plan.tablet_ids]
+    held_ids.update(map(str, list_archived_deltas(directory, plan, tablet_names, shard)))
     missing = {r["delta"]: r["tile"] for r in acknowledgements if r["delta"] not in held_ids}
     scouts = map(plan.get_node_name, plan.scout_ids)
     remote_count = sum(directory.is_remote(name) for name in scouts)

@@ -55,6 +55,17 @@ def add_sortie(
             help="Seconds since this tablet stopped. Used only after a restart of its computer.",
         ),
     ] = None,
+    gathered_paths: Annotated[
+        list[Path] | None,
+        typer.Option(
+            "--gather",
+            metavar="DIR",
+            help="Also read the archives or landed disks in this directory. Repeatable.",
+        ),
+    ] = None,
+    is_confirmed: Annotated[
+        bool, typer.Option("--yes", help="Go on even if the map may lack saved updates.")
+    ] = False,
 ) -> None:
     """Prepare the next sortie from a tablet's map, or add drones to the one that is flying."""
     from tilemesh.evaluation.earlier_recordings import build_stored_world
@@ -62,6 +73,7 @@ def add_sortie(
     from tilemesh.runtime.deployment.later_sortie import SiteDirectory
     from tilemesh.runtime.deployment.node_config import list_addresses
     from tilemesh.runtime.run_directory import RunDirectory
+    from tilemesh.scenario.launches import list_launches
 
     if (output_path is None) == (source_path is None):
         raise ScenarioError("pass either --output, to prepare a sortie, or --from, to adopt one")
@@ -79,6 +91,18 @@ def add_sortie(
         0, drone_count, entrance, replica_count, region=region and (region[:3], region[3:])
     )
     scenario = site.extend_scenario(section, start_in_s)
+    if list_launches(scenario)[-1].sortie.has_logs:
+        gaps = site.gather_history([RunDirectory(item) for item in gathered_paths or ()])
+        if gaps:
+            typer.echo(
+                f"The map of {path} may lack saved updates: {'; '.join(gaps)}. Prepare the sortie "
+                "on a tablet that shows Archived 100%, or add the directories of other tablets "
+                "or landed drones with --gather. Otherwise a tablet that has the updates restores "
+                "them in flight, and without one they are lost."
+            )
+        if gaps and not (is_confirmed or allows_blank):
+            typer.confirm("Go on without them?", abort=True)
+        scenario = site.extend_scenario(section, start_in_s)  # Gathering and asking take time.
     world = build_stored_world(scenario, site.directory.read_plan(), True)
     sortie = site.prepare_sortie(world, hosts, RunDirectory(output_path), allows_blank)
     plan, addresses = sortie.plan, list_addresses(sortie.config)

@@ -6,11 +6,15 @@ from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
+from tilemesh.nodes.tablet.sortie_start import format_numbers
+from tilemesh.protocol.messages import DeltaId
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.records import TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.disk import open_node_file
+from tilemesh.runtime.history_files import open_history
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
@@ -34,14 +38,45 @@ def read_checkpoint(directory: RunDirectory, plan: MissionPlan) -> dict[int, Til
     return tiles
 
 
+def list_archived_deltas(
+    directory: RunDirectory, plan: MissionPlan, names: Iterable[str], shard: int
+) -> Iterator[DeltaId]:
+    """Yield those of `shard` that the tablets of `names` would restore after a recovery."""
+    for name in names:
+        with _report_failure(path := directory.get_database_path(name)):
+            history, sortie = open_history(path, plan), plan.sortie.number
+            for tile in plan_shards(plan).get_tiles(shard):
+                if history.open_checkpoint(sortie).read_record(tile) or not sortie:
+                    commands = (
+                        s for log in history.get_logs(sortie, tile) for _, s in log.commands
+                    )
+                    yield from (submit.delta_id for submit in commands if submit.payload)
+
+
+def describe_damaged_history(directory: RunDirectory, plan: MissionPlan) -> Iterator[str]:
+    """Describe what the tablets have stored of the sortie, but cannot read or replay."""
+    sortie = plan.sortie.number
+    for name in plan.list_names(plan.tablet_ids):
+        with _report_failure(path := directory.get_database_path(name)):
+            history = open_history(path, plan)
+            if plan.radio_time_s and history.is_archive_damaged(sortie):
+                shards = format_numbers(history.list_open_shards(sortie))
+                yield f"{name} has a damaged archive of sortie {sortie}, in shards {shards}"
+            if sortie and (tiles := history.open_checkpoint(sortie).list_damaged_tiles()):
+                numbers = format_numbers(tiles)
+                yield f"{name} has a damaged checkpoint of sortie {sortie}, in tiles {numbers}"
+
+
 def collect_archives(sources: Iterable[RunDirectory], output: RunDirectory, name: str) -> None:
-    """Add to a collected tablet's archive what it had on the other hosts that ran it."""
+    """Add to a collected tablet's history what it had on the other hosts that ran it."""
     path = output.get_database_path(name)
     for plan in output.read_plan().list_logged_sorties() if path.parent.exists() else ():
-        archive = _read_archive(path, plan)
-        for source in sources:
-            for segment in _read_archive(source.get_database_path(name), plan).segments:
-                archive.add_segment(segment)
+        with _report_failure(path):
+            history, sortie = open_history(path, plan), plan.sortie.number
+            for source in sources:
+                other = open_history(source.get_database_path(name), plan)
+                history.open_archive(sortie).add_segments(other.open_archive(sortie).segments)
+                history.add_checkpoint(other)
 
 
 def _read_archive(database_path: Path, plan: MissionPlan) -> Archive:

@@ -1,7 +1,8 @@
 """Turns the tablets' archives into a sortie's checkpoint, plan and disks. No tablet is running."""
 
 import math
-from collections.abc import Collection, Mapping, Sequence
+import zlib
+from collections.abc import Collection, Iterable, Sequence
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -13,23 +14,21 @@ from tilemesh.exploration.resurvey.viewpoints import Camera
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.resurvey.briefing import create_briefing
 from tilemesh.nodes.tablet.match_positions import list_match_positions
-from tilemesh.nodes.tablet.sortie_start import build_checkpoint, has_views, prepare_tablet
+from tilemesh.nodes.tablet.sortie_start import has_views, prepare_tablet
 from tilemesh.protocol.messages import Quality
-from tilemesh.protocol.mission import MissionPlan
+from tilemesh.protocol.mission import MissionPlan, list_earlier_plans
 from tilemesh.protocol.stations import estimate_distance, get_station
-from tilemesh.replication.checkpoint.history import RebuiltTile
-from tilemesh.replication.checkpoint.records import (
-    Origin,
-    TileCheckpoint,
-    compute_checkpoint_digest,
-)
-from tilemesh.replication.checkpoint.selection import select_checkpoint, select_most_advanced
+from tilemesh.replication.checkpoint.history import SiteHistory
+from tilemesh.replication.checkpoint.lineage import RebuiltTile, rebuild_tile
+from tilemesh.replication.checkpoint.manifest import ManifestEntry, encode_manifest
+from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.registers.holder import load_writes
 from tilemesh.replication.registers.membership import create_initial_configurations
 from tilemesh.replication.registers.writes import Write
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.disk import SqliteDisk, open_node_file
+from tilemesh.runtime.history_files import open_history
 from tilemesh.runtime.mission import Mission
 from tilemesh.scenario.errors import ScenarioError
 
@@ -40,37 +39,40 @@ _RECORD_OVERHEAD_BYTES: Final = 40
 
 def prepare_sortie(
     mission: Mission,
-    tablet_ids: Collection[int],
-    source_ids: Collection[int],
+    earlier_plan: MissionPlan,
+    tablet_id: int | None,
     *,
     load_s: float = math.inf,
     allows_blank: bool = True,
-) -> dict[int, list[RebuiltTile]]:
-    """Complete `mission.plan`, prepare the drones' disks, and return the checkpoint of each tablet.
+) -> list[TileCheckpoint]:
+    """Complete `mission.plan`, prepare the drones' disks, and return the checkpoint.
 
-    The most advanced of `source_ids` has `load_s` to load its checkpoint onto the replicas.
+    It is built from the archives of `tablet_id`, which has `load_s` to load it onto the replicas.
     """
-    plan, rebuilt, has_map = mission.plan, {}, False
-    for node_id in tablet_ids:
-        with _open_tablet_disk(mission, node_id) as disk:
-            rebuilt[node_id] = tiles = build_checkpoint(disk, plan)
-            has_map |= any(tile.checkpoint.snapshot for tile in tiles) or has_views(disk)
+    tiles, has_map = range(mission.plan.grid.tile_count), False
+    rebuilt = [RebuiltTile(TileCheckpoint(Origin(t)), ManifestEntry(Origin(t))) for t in tiles]
+    if tablet_id is not None:
+        history = open_history(mission.get_database_path(tablet_id), earlier_plan)
+        rebuilt = [rebuild_tile(history, tile) for tile in tiles]
+        has_map = any(tile.checkpoint.snapshot for tile in rebuilt)
+        has_map = has_map or has_tablet_views(mission, tablet_id)
     if not (has_map or allows_blank):
         raise ScenarioError(
             f"{mission.directory.path} has no map. Prepare the sortie on a tablet that has one, or "
             "pass --no-map if none has"
         )
-    candidates = {n: [tile.checkpoint for tile in tiles] for n, tiles in rebuilt.items()}
-    blank = [TileCheckpoint(Origin(tile)) for tile in range(plan.grid.tile_count)]
-    local = select_most_advanced((candidates[node_id] for node_id in source_ids), blank)
-    checkpoint = select_checkpoint(plan, local, select_most_advanced(candidates.values(), blank))
-    loaded = [tile for tile, own in zip(checkpoint, local, strict=True) if tile == own]
-    digest = compute_checkpoint_digest(tile.origin for tile in checkpoint)
-    model, states = SceneModel(plan.merge_rule), map(TileCheckpoint.load_state, local)
+    plan = replace(mission.plan, earlier_plans=list_earlier_plans(earlier_plan))
+    checkpoint = [tile.checkpoint for tile in rebuilt]
+    manifest = encode_manifest([tile.entry for tile in rebuilt])
+    model, states = SceneModel(plan.merge_rule), map(TileCheckpoint.load_state, checkpoint)
     views = {n: model.build_view(s, Quality.GEOMETRY) for n, s in enumerate(states) if s}
     positions = (*list_match_positions(plan, views), plan.tablet_positions[0]) * has_map
     sortie = replace(
-        plan.sortie, checkpoint_digest=digest, has_map=has_map, match_positions=positions
+        plan.sortie,
+        manifest=manifest,
+        checkpoint_digest=zlib.crc32(manifest),
+        has_map=has_map,
+        match_positions=positions,
     )
     if sortie.joined_at is None:  # Otherwise its scouts have left already.
         sensor = mission.scenario.sensor
@@ -83,15 +85,29 @@ def prepare_sortie(
     load_bytes = _LOAD_BYTES_PER_S * load_s / plan.replica_count
     max_bytes = min(load_bytes, _MAX_FLASH_FRACTION * plan.flash_bytes)
     for node_id in plan.replica_ids:
-        _load_replica(mission.get_database_path(node_id), plan, node_id, loaded, max_bytes)
-    return rebuilt
+        _load_replica(mission.get_database_path(node_id), plan, node_id, checkpoint, max_bytes)
+    return checkpoint
 
 
-def prepare_tablets(mission: Mission, rebuilt: Mapping[int, list[RebuiltTile]], now: float) -> None:
-    """From here on, their disks have the sortie's first versions, so it must not be abandoned."""
-    for node_id, tiles in rebuilt.items():
+def store_checkpoint(history: SiteHistory, checkpoint: Sequence[TileCheckpoint]) -> None:
+    file = history.open_checkpoint(history.plan.sortie.number)
+    for tile in checkpoint:
+        file.write_tile(tile)
+    file.sync()
+
+
+def has_tablet_views(mission: Mission, tablet_id: int) -> bool:
+    with _open_tablet_disk(mission, tablet_id) as disk:
+        return has_views(disk)
+
+
+def prepare_tablets(mission: Mission, tablet_ids: Iterable[int], source: SiteHistory) -> None:
+    """They take the archives and the checkpoint of `source` together with the plan."""
+    for node_id in tablet_ids:
+        plan = mission.get_node_plan(node_id, mission.start_s)
+        open_history(mission.get_database_path(node_id), plan).add_history(source)
         with _open_tablet_disk(mission, node_id) as disk:
-            prepare_tablet(disk, node_id, mission.get_node_plan(node_id, now), tiles, now)
+            prepare_tablet(disk, node_id, plan, mission.start_s)
 
 
 def load_registers(mission: Mission, writes: Collection[Write]) -> None:

@@ -1,37 +1,38 @@
 """Flies a scenario's sorties into one run directory.
 
 A sortie that joins another is flown with that; see `scenario.launches`. No node runs between the
-end of one sortie's logs and the start of the next ones. Before that start, each running tablet
-rebuilds the map from its own archives. One at the sortie's entrance loads that checkpoint onto the
-replicas, and the others learn only the plan, which has the checkpoint's digest.
+end of one sortie's logs and the start of the next ones. Before that start, the harness does what
+the operator does with `tilemesh sortie`: one tablet builds the checkpoint from its own archives,
+and the others take both together with the plan.
 """
 
-import logging
 import sqlite3
-from collections.abc import Callable, Sequence
-from contextlib import closing
-from functools import partial
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
 from typing import Final
 
 from msgspec.structs import replace
 
+from tilemesh.nodes.tablet.sortie_start import find_history_gaps
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.archive.disk_import import import_replica_logs
-from tilemesh.replication.archive.store import Archive
-from tilemesh.replication.registers.holder import read_stored_writes
-from tilemesh.replication.registers.writes import Write, is_operator_state
-from tilemesh.runtime.disk import open_node_file
+from tilemesh.replication.checkpoint.history import SiteHistory
+from tilemesh.replication.registers.writes import Write
+from tilemesh.runtime.history_files import import_replica_disks, open_history
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.records import RunRecord, ShutdownRecord
-from tilemesh.runtime.sortie_preparation import load_registers, prepare_sortie, prepare_tablets
+from tilemesh.runtime.sortie_preparation import (
+    has_tablet_views,
+    load_registers,
+    prepare_sortie,
+    prepare_tablets,
+    store_checkpoint,
+)
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
 _DISK_DELAY_S: Final = 300.0
 """From the end of a drone's radio until a tablet can read its disk."""
-_logger = logging.getLogger(__name__)
 
 
 def fly_sorties(
@@ -55,14 +56,7 @@ def fly_sorties(
         mission.destroyed_names = {n for f in record.faults if f.kind == "destroy" for n in f.nodes}
         mission.destroyed_names |= {collision.node for collision in record.collisions}
         try:
-            writes = _import_disks(mission, earlier.plan, record.shutdowns)
-            plan, tablet_ids = mission.plan, _list_running_tablets(mission)
-            source_ids = [n for n in tablet_ids if plan.get_start_position(n) == plan.entrance]
-            load_s = mission.start_s - earlier.world.launch.idle_s
-            rebuilt = prepare_sortie(mission, tablet_ids, source_ids, load_s=load_s)
-            load_registers(mission, writes)
-            prepare_tablets(mission, rebuilt, mission.start_s)
-            mission.directory.write_plan(mission.plan)
+            _prepare_disks(mission, earlier, record.shutdowns)
         except KeyboardInterrupt:
             record = replace(record, end_reason="interrupted", valid=False)
         except (OSError, sqlite3.Error) as error:
@@ -83,29 +77,48 @@ def _list_running_tablets(mission: Mission) -> list[int]:
     ]
 
 
-def _import_disks(
-    mission: Mission, earlier_plan: MissionPlan, shutdowns: Sequence[ShutdownRecord]
-) -> set[Write]:
-    """Each tablet reads the last sortie's replicas that have landed at its entrance.
+def _prepare_disks(mission: Mission, earlier: Mission, shutdowns: Sequence[ShutdownRecord]) -> None:
+    tablet_ids, writes = _list_running_tablets(mission), set[Write]()
+    histories = {n: open_history(mission.get_database_path(n), earlier.plan) for n in tablet_ids}
+    for tablet_id, history in histories.items():
+        replica_ids = _list_landed_replicas(mission, tablet_id, earlier.plan, shutdowns)
+        writes |= import_replica_disks(history, mission.directory, replica_ids)
+    source_id = choose_preparing_tablet(mission, histories)
+    load_s = mission.start_s - earlier.world.launch.idle_s
+    checkpoint = prepare_sortie(mission, earlier.plan, source_id, load_s=load_s)
+    load_registers(mission, writes)
+    if source_id is not None:
+        source = open_history(mission.get_database_path(source_id), mission.plan)
+        store_checkpoint(source, checkpoint)
+        prepare_tablets(mission, tablet_ids, source)
+    mission.directory.write_plan(mission.plan)
 
-    Return the operator's writes on those disks, which a lost tablet may have saved.
+
+def choose_preparing_tablet(mission: Mission, histories: Mapping[int, SiteHistory]) -> int | None:
+    """The operator begins at the entrance, and goes to the next tablet if `sortie` objects.
+
+    If it objects on all, the operator takes the one for which it has reported the most entries.
     """
-    writes = set[Write]()
-    replica_names = earlier_plan.list_names(earlier_plan.replica_ids)
-    for tablet_id in _list_running_tablets(mission):
-        open_file = partial(open_node_file, mission.get_database_path(tablet_id))
-        archive = Archive(open_file, earlier_plan.mission_id, earlier_plan.sortie.number)
-        entrance = mission.world.entrances.index(mission.plan.get_start_position(tablet_id))
-        for item in shutdowns:
-            is_readable = item.entrance == entrance and item.t + _DISK_DELAY_S <= mission.start_s
-            if is_readable and item.node in replica_names:
-                try:
-                    with closing(mission.directory.open_database(item.node)) as database:
-                        import_replica_logs(archive, database)
-                        writes.update(read_stored_writes(database))
-                except sqlite3.DatabaseError as error:
-                    _logger.warning("Cannot read the disk of %s: %s", item.node, error)
-    return {write for write in writes if is_operator_state(write.key)}
+    plan, entry_counts = mission.plan, {}
+    for node_id in sorted(histories, key=lambda n: plan.get_start_position(n) != plan.entrance):
+        gaps = find_history_gaps(histories[node_id])
+        if not gaps.descriptions:
+            return node_id
+        entry_counts[node_id] = gaps.entry_count, has_tablet_views(mission, node_id)
+    return max(entry_counts, key=entry_counts.__getitem__, default=None)
+
+
+def _list_landed_replicas(
+    mission: Mission, tablet_id: int, earlier_plan: MissionPlan, shutdowns: Sequence[ShutdownRecord]
+) -> list[int]:
+    """Return the last sortie's replicas whose disks the tablet can read, at its entrance."""
+    entrance = mission.world.entrances.index(mission.plan.get_start_position(tablet_id))
+    names = {
+        item.node
+        for item in shutdowns
+        if item.entrance == entrance and item.t + _DISK_DELAY_S <= mission.start_s
+    }
+    return [n for n in earlier_plan.replica_ids if earlier_plan.get_node_name(n) in names]
 
 
 def join_records(earlier: RunRecord, later: RunRecord) -> RunRecord:

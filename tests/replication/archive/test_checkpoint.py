@@ -5,11 +5,9 @@ from collections import defaultdict
 from contextlib import closing
 
 import pytest
-from msgspec.structs import replace
 
-from testbed.replication.fakes import FakeFile, create_plan
-from tilemesh.replication.checkpoint.records import Origin, Prefix, TileCheckpoint
-from tilemesh.replication.checkpoint.selection import select_checkpoint
+from testbed.replication.fakes import FakeFile
+from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.storage.store import measure_free_bytes
 from tilemesh.runtime.disk import SqliteDisk
@@ -60,12 +58,10 @@ def test_a_checkpoint_counts_against_the_flash(tmp_path):
         assert measure_free_bytes(disk.database) < flash_bytes - 400_000
 
 
-@pytest.mark.parametrize(
-    ("delta_count", "state_bytes", "fetches"),
-    [(1000, 10_000, False), (10_000, 10_000, True), (10_000, 3_000_000, True)],
-)
-def test_states_are_fetched_whenever_deltas_would_be_late(delta_count, state_bytes, fetches):
-    plan, local = replace(create_plan(), radio_time_s=600), [TileCheckpoint(Origin(0))]
-    origin = Origin(0, 0, delta_count, 7, (Prefix(0, delta_count, 7),))
-    latest = [TileCheckpoint(origin, bytes(state_bytes))]
-    assert select_checkpoint(plan, local, latest) is (latest if fetches else local)
+def test_a_record_of_another_state_than_the_manifest_names_is_refused():
+    files = defaultdict(FakeFile)
+    CheckpointFile(files.__getitem__, "mission", 1, 2).write_tile(TILES[0])
+    for origin, expected in (TILES[0].origin, TILES[0]), (Origin(0, 0, 3, 8), None):
+        checkpoint = CheckpointFile(files.__getitem__, "mission", 1, 2, [origin, Origin(1)])
+        assert checkpoint.read_tile(0) == expected
+        assert checkpoint.list_damaged_tiles() == [0] * (expected is None)

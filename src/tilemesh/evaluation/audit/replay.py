@@ -26,6 +26,7 @@ from tilemesh.protocol.messages import Quality, Restored, RestoredDelta, Restore
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import get_epoch, remove_epoch, replace_epoch
 from tilemesh.replication.storage.tile_records import TileRecord, restore_state
+from tilemesh.runtime.archive_files import describe_damaged_history
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import (
     check_model,
@@ -295,7 +296,11 @@ def _replay_sortie(directory: RunDirectory, plan: MissionPlan) -> ReplayResult:
     results = list(map_in_workers(replay_tile, sorted(logs.tiles), chunk_size=TILES_PER_TASK))
     return ReplayResult(
         sorted((row for rows, _ in results for row in rows), key=lambda row: row.replica),
-        [*logs.errors.values(), *(text for _, mismatches in results for text in mismatches)],
+        [
+            *logs.errors.values(),
+            *describe_damaged_history(directory, plan),
+            *(text for _, mismatches in results for text in mismatches),
+        ],
         logs.replica_count,
         sum(len(copies) for copies in logs.tiles.values()),
         len(logs.archive_names),

@@ -139,7 +139,10 @@ class _Auditor:
         for number, sortie_events in enumerate(self._split_events(events)):
             audits.append(self._create_audit(number, tile, sortie_events, earlier_events))
             earlier_events += sortie_events
-        violations = [violation for audit in audits for violation in audit.find_violations()]
+        violations, later_ids = list[Violation](), set[str]()
+        for audit in reversed(audits):
+            violations[:0] = audit.find_violations(later_ids)
+            later_ids.update(audit.list_applied_deltas())
         if len(audits) > 1:
             checkpoints = [logs.checkpoint.get(tile) for logs in self.sortie_logs]
             numbers = [plan.sortie.number for plan in self._plans]

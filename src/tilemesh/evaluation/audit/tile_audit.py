@@ -1,7 +1,7 @@
 """Checks everything that clients and replicas recorded about one tile against the five promises."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterator, Mapping, Sequence
 from functools import cached_property
 from typing import Final
 
@@ -54,13 +54,16 @@ class TileAudit:
         self._committed = max(map(replays.list_applied, replays.logs), key=len, default=[])
         self._replay, self._version = self._select_replay(empty_replay)
 
-    def find_violations(self) -> Iterator[Violation]:
+    def find_violations(self, later_ids: Container[str] = ()) -> Iterator[Violation]:
+        """`later_ids` are the deltas that later sorties have applied, which `lineage` checks."""
         yield from ((2, mismatch) for mismatch in self._replays.find_mismatches())
         yield from self._check_agreement()
         yield from self._check_applied()
         for ack in self._acks:
-            yield from self._check_copies(ack)
-            yield from self._check_ack(ack)
+            is_superseded = ack.delta not in self._holders and self._is_in_superseded_log(ack)
+            is_restored_later = is_superseded and ack.delta in later_ids
+            yield from () if is_restored_later else self._check_copies(ack)
+            yield from self._check_ack(ack, is_restored_later)
         for refusal in {e.delta: e for e in self._events if isinstance(e, RefuseEvent)}.values():
             yield from self._check_refusal(refusal)
         yield from self._check_replaced_evidence()
@@ -235,7 +238,7 @@ class TileAudit:
         applied = self._replay.applied[: self._version]
         return {str(submit.delta_id) for submit in applied if isinstance(submit, Restored)}
 
-    def _check_ack(self, ack: AckEvent) -> Iterator[Violation]:
+    def _check_ack(self, ack: AckEvent, is_restored_later: bool) -> Iterator[Violation]:
         submit, version = self._submits.get(ack.delta), self._applied_versions.get(ack.delta)
         is_restored = ack.delta in self._restored_ids
         if submit is None:
@@ -248,7 +251,7 @@ class TileAudit:
         is_superseded = get_epoch(ack.version) != max(self._replay.epoch_starts)
         # A recovery also commits an uncommitted entry that the other side has appended again.
         is_renumbered = is_restored or (version is not None and self._is_in_superseded_log(ack))
-        if not (is_match or (is_renumbered and is_superseded)):
+        if not (is_match or is_restored_later or (is_renumbered and is_superseded)):
             outcome = "does not apply it" if version is None else f"applies it as version {version}"
             yield (
                 2,

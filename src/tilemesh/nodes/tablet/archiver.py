@@ -93,20 +93,16 @@ class Archiver:
         self._budget_bytes, self._polled_at, self._verified_at = 0.0, now, now
         self._verify_archive(now)
 
-    def get_status(self, missing_count: int = 0) -> ArchiveStatus | None:
-        """Return None without a radio time, since the replicas then keep their logs.
-
-        `missing_count` is of the checkpoint's tiles and of the earlier sorties yet to be copied.
-        """
+    def get_status(self) -> ArchiveStatus | None:
+        """Return None without a radio time, since the replicas then keep their logs."""
         if not self._context.plan.radio_time_s:
             return None
         shards = self._shards.values()
         return ArchiveStatus(
             entry_count=sum(shard.end.index for shard in shards),
-            pending_count=sum(max(0, shard.known_index - shard.end.index) for shard in shards)
-            + missing_count,
+            pending_count=sum(max(0, shard.known_index - shard.end.index) for shard in shards),
             size_bytes=self._archive.size_bytes if self._archive else 0,
-            is_complete=all(map(self._is_final, self._shards)) and not missing_count,
+            is_complete=all(map(self._is_final, self._shards)),
             closing_s=compute_closing_time(self._context.plan),
             radio_end_s=self._context.plan.radio_end_s,
             failure=self._failure,

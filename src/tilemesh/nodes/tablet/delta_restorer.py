@@ -5,7 +5,7 @@ ones it lacks: another tablet, a replica or an earlier boot may have restored th
 """
 
 from collections import Counter, defaultdict, deque
-from collections.abc import Iterable
+from collections.abc import Container
 from dataclasses import dataclass, field
 from itertools import islice, takewhile
 from typing import Final
@@ -40,6 +40,8 @@ class _ShardQueue:
     unchecked: deque[_Offer] = field(default_factory=deque)
     missing: deque[_Offer] = field(default_factory=deque)
     request: RestoreRequest | None = None
+    delta_ids: set[DeltaId] = field(default_factory=set)
+    """Of the queued and the finished offers."""
 
 
 class DeltaRestorer:
@@ -48,7 +50,6 @@ class DeltaRestorer:
         timers = RequestTimers(context.mesh, _MIN_TIMEOUT_S)
         self._queues = defaultdict[int, _ShardQueue](lambda: _ShardQueue(RetrySchedule(timers)))
         """By shard."""
-        self._queued_ids: set[DeltaId] = set()
         self.pending_counts: Counter[int] = Counter()
         """By tile that has queued deltas."""
 
@@ -56,13 +57,19 @@ class DeltaRestorer:
         """Return the latest epoch of which a leader has reported."""
         return get_epoch(self._directory.get_route(shard).min_index or 0)
 
-    def add_deltas(self, commands: Iterable[Restored], source_epoch: int = 0) -> None:
-        for command in commands:
-            if command.delta_id not in self._queued_ids:
-                self._queued_ids.add(command.delta_id)
-                self.pending_counts[command.tile] += 1
-                queue = self._queues[self._context.placement.tile_shards[command.tile]]
-                queue.unchecked.append(_Offer(command, source_epoch))
+    def get_offered_ids(self, shard: int) -> Container[DeltaId]:
+        return self._queues[shard].delta_ids
+
+    def add_delta(self, command: Restored, source_epoch: int) -> None:
+        queue = self._queues[self._context.placement.tile_shards[command.tile]]
+        queue.delta_ids.add(command.delta_id)
+        queue.unchecked.append(_Offer(command, source_epoch))
+        self.pending_counts[command.tile] += 1
+
+    def clear_shard(self, shard: int) -> None:
+        """Forget its offers and their answers, which a new epoch voids."""
+        if queue := self._queues.pop(shard, None):
+            self.pending_counts -= Counter(o.command.tile for o in queue.unchecked + queue.missing)
 
     def poll(self, now: float) -> None:
         for shard, queue in self._queues.items():
@@ -79,7 +86,6 @@ class DeltaRestorer:
         for version in reply.versions:
             offer = (queue.missing if request.commands else queue.unchecked).popleft()
             if version or request.commands:
-                self._queued_ids.remove(offer.command.delta_id)
                 self.pending_counts -= {offer.command.tile: 1}
                 results.append((offer.command.tile, version))
             else:

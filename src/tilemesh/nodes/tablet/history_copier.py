@@ -7,6 +7,7 @@ The oldest sortie comes first: a checkpoint is larger than the logs from which i
 import math
 import sqlite3
 import zlib
+from collections import defaultdict
 from collections.abc import Generator
 from contextlib import suppress
 from itertools import accumulate, takewhile
@@ -28,11 +29,7 @@ from tilemesh.replication.checkpoint.history_messages import (
     LogQuery,
     SortieSummary,
 )
-from tilemesh.replication.checkpoint.records import (
-    MAX_QUERY_TILE_COUNT,
-    ChunkRequest,
-    OriginQuery,
-)
+from tilemesh.replication.checkpoint.records import ChunkRequest
 from tilemesh.replication.checkpoint.store import MAX_RECORD_BYTES
 
 _MIN_TIMEOUT_S: Final = 4.0
@@ -51,23 +48,33 @@ class HistoryCopier:
         peer_ids = (n for n in context.plan.tablet_ids if n != context.node_id)
         self._query_times = dict.fromkeys(peer_ids, -math.inf)
         """By tablet, when its summaries are due."""
-        self._copied_summaries: dict[tuple[int, int], SortieSummary] = {}
-        """By tablet and sortie, the last one of which this tablet has everything."""
-        self._summaries: dict[int, SortieSummary] = {}
-        """Of this tablet's earlier sorties."""
+        self._copied_digests: dict[tuple[int, int], int] = {}
+        """By tablet and sortie, the last `log_digest` of which this tablet has everything."""
+        self._summaries: dict[int, tuple[int, SortieSummary]] = {}
+        """Of this tablet's sorties, each with the count of segments that it covers."""
         self._timers = RequestTimers(context.mesh, _MIN_TIMEOUT_S)
         self._retries = RetrySchedule(self._timers)
         self._job: _Job | None = None
         self._request: HistoryRequest | None = None
         self._peer_id, self._has_seen_radios_end = 0, False
-        self.change_count = 0
-        """Of the segments and records that have been added."""
-        self.differing_sorties: set[int] = set()
-        """Those of which another tablet may have more."""
+        self._compared_counts = dict.fromkeys(self._query_times, 0)
+        """By tablet, the sorties of which this tablet has copied all logs."""
+        self._tried_tiles: dict[tuple[int, int, int], set[int]] = defaultdict(set)
+        """By tablet, sortie and its `checkpoint_tile_count`, the records that were requested."""
+        self._differing_sorties: dict[int, set[int]] = {}
+        """By tablet."""
 
     @property
     def is_copying(self) -> bool:
         return self._request is not None and self._request.query is not None
+
+    def list_differing_sorties(self) -> set[int]:
+        """Return those of which another tablet may have more."""
+        return set[int]().union(*self._differing_sorties.values())
+
+    def count_compared_sorties(self) -> float:
+        """Return below which sortie no other tablet has logs that this one lacks."""
+        return min(self._compared_counts.values(), default=math.inf)
 
     def handle_message(
         self, now: float, source: int, message: HistoryRequest | HistoryReply
@@ -134,40 +141,32 @@ class HistoryCopier:
         summaries = {
             sortie: summary
             for sortie, summary in enumerate(reply.summaries[:sortie_count])
-            if summary.shard_count or summary.checkpoint_tile_count
-            if summary != self._summarize_sortie(sortie)
-            if summary != self._copied_summaries.get((self._peer_id, sortie))
+            if summary.shard_count and sortie in self._history.plans
+            if summary.log_digest != self._summarize_sortie(sortie).log_digest
+            if summary.log_digest != self._copied_digests.get((self._peer_id, sortie))
         }
-        self.differing_sorties |= summaries.keys() - {self._context.plan.sortie.number}
+        present = self._context.plan.sortie.number
+        self._differing_sorties[self._peer_id] = summaries.keys() - {present}
         for sortie, summary in summaries.items():
-            own = self._summarize_sortie(sortie)
-            if summary.checkpoint_tile_count:
-                yield from self._copy_checkpoint(sortie)
-            for shard in range(summary.shard_count * (summary.log_digest != own.log_digest)):
+            for shard in range(summary.shard_count):
                 yield from self._copy_log(sortie, shard)
-            self._copied_summaries[self._peer_id, sortie] = summary
-            self.differing_sorties.discard(sortie)
+            self._copied_digests[self._peer_id, sortie] = summary.log_digest
+            self._differing_sorties[self._peer_id].discard(sortie)
+        self._compared_counts[self._peer_id] = len(reply.summaries)
+        for sortie, summary in enumerate(reply.summaries[:present]):
+            if sortie in self._history.plans:
+                yield from self._copy_starts(sortie, summary)
 
-    def _copy_checkpoint(self, sortie: int) -> _Job:
-        file, tile_count = self._history.open_checkpoint(sortie), self._context.plan.grid.tile_count
-        tiles = [tile for tile in range(tile_count) if not file.read_record(tile)]
-        while queried_tiles := tuple(tiles[:MAX_QUERY_TILE_COUNT]):
-            reply = yield sortie, OriginQuery(queried_tiles)
-            origins = [
-                o
-                for o in (reply.origins.origins if reply.origins else ())
-                if o.tile in queried_tiles
-            ]
-            for origin in origins:
-                rebuilt = self._history.rebuild_tile(origin.tile, sortie).checkpoint
-                if rebuilt.origin == origin:
-                    file.write_tile(rebuilt)
-                else:
-                    yield from self._copy_record(sortie, origin.tile)
-                self._record_change(sortie)
-            file.sync()
-            last_tile = max((origin.tile for origin in origins), default=queried_tiles[-1])
-            tiles = [tile for tile in tiles if tile > last_tile]
+    def _copy_starts(self, sortie: int, summary: SortieSummary) -> _Job:
+        """Fetch those that an archived log needs, and that the copied logs do not rebuild."""
+        history = self._history
+        tried_tiles = self._tried_tiles[self._peer_id, sortie, summary.checkpoint_tile_count]
+        tiles = sorted(history.missing_starts[sortie])
+        for tile in tiles if summary.checkpoint_tile_count else ():
+            is_new = tile not in tried_tiles and history.needs_start(sortie, tile)
+            if is_new and history.is_start_lost(sortie, tile):
+                yield from self._copy_record(sortie, tile)
+                tried_tiles.add(tile)
 
     def _copy_record(self, sortie: int, tile: int) -> _Job:
         record, record_bytes = b"", MAX_RECORD_BYTES
@@ -177,7 +176,7 @@ class HistoryCopier:
                 return
             record += reply.chunk.data
             record_bytes = min(record_bytes, reply.chunk.record_bytes)
-        self._history.open_checkpoint(sortie).write_record(tile, record)
+        self._history.add_record(sortie, tile, record)
 
     def _copy_log(self, sortie: int, shard: int) -> _Job:
         tree, has_progress = self._history.open_archive(sortie).trees[shard], True
@@ -188,29 +187,25 @@ class HistoryCopier:
                 is_next = segment.shard == shard and tree.has_position(segment.previous)
                 if is_next and self._history.add_segment(sortie, segment):
                     has_progress = True
-                    self._record_change(sortie)
-
-    def _record_change(self, sortie: int) -> None:
-        self.change_count += 1
-        self._summaries.pop(sortie, None)
 
     def _summarize_sortie(self, sortie: int) -> SortieSummary:
-        plan = self._context.plan
-        if sortie == plan.sortie.number or sortie not in self._summaries:
-            trees = self._history.open_archive(sortie).trees
+        history = self._history
+        if sortie not in history.plans:  # Its scouts have only joined another.
+            return SortieSummary(0, 0, 0)
+        archive = history.open_archive(sortie)
+        segment_count, summary = self._summaries.get(sortie, (None, None))
+        if summary is None or segment_count != len(archive.segments):
             ends = [
                 segment
-                for shard, tree in sorted(trees.items())
+                for shard, tree in sorted(archive.trees.items())
                 for segment in tree.list_missing_segments(shard, tree.list_term_ends())
                 if segment.previous.index or segment.is_final
             ]
-            file, tiles = self._history.open_checkpoint(sortie), range(plan.grid.tile_count)
-            self._summaries[sortie] = SortieSummary(
-                zlib.crc32(msgspec.msgpack.encode(ends)),
-                max((segment.shard + 1 for segment in ends), default=0),
-                sum(bool(file.read_record(tile)) for tile in tiles) if sortie else 0,
-            )
-        return self._summaries[sortie]
+            shard_count = max((segment.shard + 1 for segment in ends), default=0)
+            summary = SortieSummary(zlib.crc32(msgspec.msgpack.encode(ends)), shard_count, 0)
+            self._summaries[sortie] = len(archive.segments), summary
+        missing_count = len(history.missing_starts[sortie])
+        return replace(summary, checkpoint_tile_count=history.plan.grid.tile_count - missing_count)
 
     def _create_reply(self, now: float, request: HistoryRequest) -> HistoryReply:
         reply, sortie_count = HistoryReply(request.request_id), self._count_ended_sorties(now)
@@ -218,16 +213,13 @@ class HistoryCopier:
             case None:
                 summaries = tuple(map(self._summarize_sortie, range(sortie_count)))
                 return replace(reply, summaries=summaries)
-            case _ if request.sortie >= sortie_count:
+            case _ if request.sortie >= sortie_count or request.sortie not in self._history.plans:
                 return reply
             case LogQuery(shard, term_ends):
                 tree = self._history.open_archive(request.sortie).trees.get(shard)
                 segments = tree.list_missing_segments(shard, term_ends) if tree else []
                 with_entries = [_truncate_segment(item) for item in segments if item.entries]
                 return replace(reply, segments=tuple(with_entries[:1] or segments))
-            case OriginQuery(tiles):
-                file = self._history.open_checkpoint(request.sortie)
-                return replace(reply, origins=file.list_origins(tiles))
             case ChunkRequest():
                 file = self._history.open_checkpoint(request.sortie)
                 return replace(reply, chunk=file.read_chunk(request.query))

@@ -41,7 +41,7 @@ from tilemesh.replication.archive.messages import ArchiveReply
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.checkpoint.history_messages import HistoryReply, HistoryRequest
-from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest, OriginList, OriginQuery
+from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest
 from tilemesh.replication.raft.messages import GroupMessage
 from tilemesh.replication.registers.messages import HolderAnnouncement, RegisterReply
 from tilemesh.replication.sharding.placement import plan_shards
@@ -93,10 +93,11 @@ class Tablet(MeshNode):
         self._restorer = ViewRestorer(context, self._directory, self._views)
         history = SiteHistory(platform.disk.open_file, plan, context.model)
         self._archiver = Archiver(context, self._directory, history, now)
-        self._checkpoint = CheckpointCopy(node_id, plan, platform, self._mesh)
+        checkpoint_file = history.open_checkpoint(plan.sortie.number)
+        self._checkpoint = CheckpointCopy(node_id, plan, platform, self._mesh, checkpoint_file)
         self._copier = HistoryCopier(context, history)
         self._reconciler = Reconciler(
-            context, self._directory, self._views, self._checkpoint, history, self._copier
+            context, self._directory, self._views, self._checkpoint, history, self._copier, now
         )
         self._priority_tiles = self._requested_priority_tiles = frozenset[int]()
         self._verifies_floor = False
@@ -193,9 +194,7 @@ class Tablet(MeshNode):
                 self._archiver.handle_reply(now, source, message)
             case HistoryRequest() | HistoryReply():
                 self._copier.handle_message(now, source, message)
-            case OriginList():
-                self._reconciler.handle_origins(now, message)
-            case OriginQuery() | ChunkRequest() | Chunk():
+            case ChunkRequest() | Chunk():
                 with suppress(sqlite3.Error):  # Requests are repeated.
                     self._checkpoint.handle_message(now, source, message)
             case PersonAlert():
@@ -271,8 +270,8 @@ class Tablet(MeshNode):
         }
 
     def _get_archive_status(self) -> ArchiveStatus | None:
-        missing_count = self._reconciler.count_missing_tiles() + len(self._copier.differing_sorties)
-        return self._archiver.get_status(missing_count)
+        status = self._archiver.get_status()
+        return status and self._reconciler.add_missing_history(status)
 
     def _exchange_registers(self, now: float) -> None:
         """Back up what only the tablet knows, and take what a lost disk knew."""
@@ -391,7 +390,7 @@ class Tablet(MeshNode):
             for shard, feed in feeds.items()
         )
         outdated_tiles = {tile for feed in feeds.values() for tile in feed.outdated_tiles}
-        outdated_tiles |= self._reconciler.deferred_tiles
+        outdated_tiles |= self._reconciler.list_outdated_tiles()
         self._store.append_status(
             SwarmStatus(
                 now,

@@ -1,45 +1,47 @@
 """Joins a tablet's archives with the logs of the present sortie.
 
-For each tile, the tablet asks where the sortie's state came from. If its own archives go further,
-it restores the missing deltas. If they are behind, it fetches the state, or rebuilds it from
-other tablets' logs, so that it can continue the next sortie. It also restores the logs that
-a recovery has superseded. Nothing is stored about the progress: after a restart, it begins again.
+It restores every archived delta that the map lacks, and compares again whenever a shard's epoch or
+an archive changes. It also keeps the checkpoints whole, from which the archives replay. Nothing is
+stored about the progress: after a restart, it begins again.
 """
 
 import math
 import sqlite3
 from contextlib import suppress
-from itertools import chain, islice
-from typing import Final
+from itertools import chain
+from typing import Final, NamedTuple
 
-from tilemesh.network.requests import RequestTimers, RetrySchedule
+from msgspec.structs import replace
+
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.nodes.tablet.delta_restorer import DeltaRestorer
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
+from tilemesh.nodes.tablet.history_scrubber import HistoryScrubber
+from tilemesh.nodes.tablet.store import ArchiveStatus
 from tilemesh.nodes.view_cache import ViewCache
-from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import CodedView, ViewId
+from tilemesh.protocol.messages import CodedView
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.deadline import compute_half_time
 from tilemesh.replication.archive.messages import LogPosition
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
-from tilemesh.replication.checkpoint.records import (
-    MAX_QUERY_TILE_COUNT,
-    Origin,
-    OriginList,
-    OriginQuery,
-    TileCheckpoint,
-)
+from tilemesh.replication.checkpoint.lineage import includes_view, list_missing_deltas
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.wire import RestoreReply
 
-_MIN_TIMEOUT_S: Final = 4.0
 _RESUME_INTERVAL_S: Final = 30.0
 _STALL_TIMEOUT_S: Final = 20.0
-_TILES_PER_POLL: Final = 8
-"""Each is replayed, which takes tens of milliseconds."""
+_MAX_REPLAY_COUNT: Final = 8
+"""Of one poll. A tile's replay takes tens of milliseconds."""
+
+
+class _ShardState(NamedTuple):
+    """If it changes, the shard's tiles are compared again."""
+
+    epoch: int
+    is_final: bool = False
+    superseded_ends: tuple[LogPosition, ...] = ()
 
 
 class Reconciler:
@@ -51,54 +53,63 @@ class Reconciler:
         checkpoint: CheckpointCopy,
         history: SiteHistory,
         copier: HistoryCopier,
+        now: float,
     ) -> None:
         self._context, self._views, self._checkpoint = context, views, checkpoint
         self._history, self._copier, plan = history, copier, context.plan
         self._restorer = DeltaRestorer(context, directory)
-        tiles = range(plan.grid.tile_count if plan.sortie.number else 0)
-        self._unknown_tiles = dict.fromkeys(tiles)
-        self._origins: dict[int, Origin] = {}
-        self._due_tiles: dict[int, None] = {}
-        """Those of `_origins` that are next to be compared with the archives."""
-        self._compared_change_count = 0
+        self._scrubber = HistoryScrubber(history, now)
+        first_state = _ShardState(plan.sortie.first_epoch)
+        self._shard_states = dict.fromkeys(context.placement.tile_shards, first_state)
+        self._due_tiles = dict.fromkeys(range(plan.grid.tile_count if plan.sortie.number else 0))
+        """Those that are next to be compared with the archives."""
+        self._uncertain_tiles: set[int] = set()
+        """Those with archived deltas of which this tablet cannot tell whether the map has them."""
+        self._requested_tiles: set[int] = set()
+        """Those whose starts `checkpoint` was fetching at the last poll."""
         self._min_versions: dict[int, int] = {}
         """By tile, the version of this sortie from which it includes the held view."""
-        self._offered_logs: set[tuple[int, int, LogPosition]] = set()
-        """The shard, the epoch that has superseded the log, and its end."""
-        self._query_retries = RetrySchedule(RequestTimers(context.mesh, _MIN_TIMEOUT_S))
-        self._miss_count = 0
-        self._built_origins: list[Origin] = []
-        """Of a checkpoint that this tablet has built. The first `poll` has the views for them."""
         self._resumed_times: dict[int, float] = {}
         """By shard."""
         self._restored_at = -math.inf
         self.deferred_tiles: set[int] = set()
-        with suppress(sqlite3.Error):
-            if tiles and checkpoint.file.is_built(plan.sortie.checkpoint_digest):
-                for record in filter(None, map(checkpoint.file.read_tile, tiles)):
-                    self._built_origins.append(record.origin)
 
     @property
     def is_idle(self) -> bool:
         has_deltas = self._restorer.pending_counts or self._due_tiles
-        return not (has_deltas or self.count_missing_tiles() or self._copier.is_copying)
+        return not (has_deltas or self._checkpoint.missing_tiles or self._copier.is_copying)
 
-    def count_missing_tiles(self) -> int:
-        """Return how many tiles' logs this tablet cannot replay yet, for lack of their start."""
-        return len(self._unknown_tiles.keys() | self._checkpoint.missing_tiles.keys())
+    def list_outdated_tiles(self) -> set[int]:
+        """Return those whose views are deferred, or may lack an archived delta."""
+        return self.deferred_tiles | self._restorer.pending_counts.keys()
+
+    def add_missing_history(self, status: ArchiveStatus) -> ArchiveStatus:
+        """Return `status`, which is of the present logs, with what else the disk lacks."""
+        try:
+            tiles = sorted(self._uncertain_tiles | self._scrubber.list_missing_tiles())
+            sorties = self._scrubber.list_missing_sorties(self._copier.count_compared_sorties())
+        except sqlite3.Error as error:
+            return replace(status, is_complete=False, failure=status.failure or str(error))
+        sorties = sorted(self._copier.list_differing_sorties().union(sorties))
+        return replace(
+            status,
+            pending_count=status.pending_count + len(tiles) + len(sorties),
+            is_complete=status.is_complete and not (tiles or sorties),
+            missing_sorties=sorties,
+            missing_tiles=tiles,
+        )
 
     def defer_view(self, coded: CodedView) -> bool | None:
         """Return whether `coded` may lack what the held view has, or None if no archive says."""
         tile, held = coded.tile, self._views.get_name(coded.tile)
         if held is None or get_epoch(held.version) >= self._context.plan.sortie.first_epoch:
             return None
-        if self._is_pending(tile):
+        state = self._shard_states[self._context.placement.tile_shards[tile]]
+        if self._is_pending(tile) or get_epoch(coded.version) > state.epoch:
             self.deferred_tiles.add(tile)
             return True
         min_version = self._min_versions.get(tile)
-        if min_version is None or 0 < get_epoch(min_version) < get_epoch(coded.version):
-            return None
-        return coded.version < min_version
+        return None if min_version is None else coded.version < min_version
 
     def is_restoring(self, now: float) -> bool:
         """Return whether deltas are on their way, which colour and the archive must not delay."""
@@ -119,13 +130,6 @@ class Reconciler:
         self.deferred_tiles -= {tile for tile in tiles if tile_shards[tile] in shards}
         return shards
 
-    def handle_origins(self, now: float, message: OriginList) -> None:
-        origins = {item.tile: item for item in message.origins if item.tile in self._unknown_tiles}
-        self._origins |= origins
-        self._due_tiles |= dict.fromkeys(origins)
-        self._miss_count -= bool(origins)
-        self._query_retries.record_reply(now)
-
     def handle_reply(self, now: float, reply: RestoreReply) -> None:
         for tile, version in self._restorer.handle_reply(now, reply):
             self._restored_at = now
@@ -135,80 +139,71 @@ class Reconciler:
                 self._min_versions[tile] = max(version, self._min_versions[tile])
 
     def poll(self, now: float, has_spare_air_time: bool) -> None:
-        with suppress(sqlite3.Error):
-            while self._built_origins:
-                self._queue_missing_deltas(origin := self._built_origins[-1])
-                self._origins[origin.tile] = self._built_origins.pop()
-                self._unknown_tiles.pop(origin.tile, None)
-        urgent_tiles = list(chain.from_iterable(self._history.blocking_tiles.values()))
-        self._checkpoint.urgent_tiles = urgent_tiles
-        with suppress(sqlite3.Error):
-            for tile in urgent_tiles:
-                self._checkpoint.request_tiles([tile])
         may_copy = has_spare_air_time or now >= compute_half_time(self._context.plan)
         if may_copy:
             self._copier.poll(now)
-        if may_copy or urgent_tiles:
-            self._checkpoint.poll(now)  # The next sortie needs it, however many logs come first.
-        if not self._copier.is_copying and self._compared_change_count < self._copier.change_count:
-            self._compared_change_count = self._copier.change_count
-            self._due_tiles = dict.fromkeys(self._origins)
         with suppress(sqlite3.Error):  # The next call tries again.
-            for tile in list(islice(self._due_tiles, _TILES_PER_POLL)):
-                self._compare_tile(self._origins[tile])
-                del self._due_tiles[tile]
-                self._unknown_tiles.pop(tile, None)
-            self._queue_superseded_logs()
-        if self._unknown_tiles and not self._due_tiles and now >= self._query_retries.due_at:
-            query = OriginQuery(tuple(islice(self._unknown_tiles, MAX_QUERY_TILE_COUNT)))
-            peer = self._checkpoint.choose_peer(max(self._miss_count, 0))
-            self._context.send_message(now, peer, query, TrafficClass.CONTROL, key="origins")
-            self._query_retries.record_attempt(now, peer)
-            self._miss_count += 1
+            self._scrubber.poll(now)
+        with suppress(sqlite3.Error):
+            self._fetch_starts(now, may_copy)
+        with suppress(sqlite3.Error):
+            self._queue_changed_tiles()
+            self._compare_due_tiles()
         self._restorer.poll(now)
 
     def _is_pending(self, tile: int) -> bool:
-        return tile in self._unknown_tiles or tile in self._restorer.pending_counts
+        return tile in self._due_tiles or tile in self._restorer.pending_counts
 
-    def _compare_tile(self, origin: Origin) -> None:
-        tile, sortie = origin.tile, self._context.plan.sortie.number
-        own = self._history.rebuild_tile(tile, sortie).checkpoint
-        if own.origin == origin:
-            self._checkpoint.add_tile(own)
-        elif not origin.version:
-            self._checkpoint.add_tile(TileCheckpoint(origin))
-        self._checkpoint.request_tiles([tile])
-        self._queue_missing_deltas(origin)
+    def _fetch_starts(self, now: float, may_copy: bool) -> None:
+        """Those that acknowledgements wait for need no spare air time."""
+        history, checkpoint, present = self._history, self._checkpoint, self._context.plan.sortie
+        urgent_tiles = list(chain.from_iterable(history.blocking_tiles.values()))
+        fetched_tiles = self._requested_tiles - checkpoint.missing_tiles.keys()
+        for tile in *urgent_tiles[:_MAX_REPLAY_COUNT], *sorted(fetched_tiles):
+            history.read_start(present.number, tile)
+        checkpoint.set_missing_tiles(sorted(history.missing_starts[present.number]))
+        self._requested_tiles = set(checkpoint.missing_tiles)
+        checkpoint.urgent_tiles = urgent_tiles
+        if may_copy or urgent_tiles:
+            checkpoint.poll(now)
 
-    def _queue_missing_deltas(self, origin: Origin) -> None:
-        """A held view that the tile will then include needs no merge."""
-        tile, deltas = origin.tile, self._history.list_missing_deltas(origin)
-        self._restorer.add_deltas(deltas or ())
-        held = self._views.get_name(tile)
-        if held is None or get_epoch(held.version) >= self._context.plan.sortie.first_epoch:
-            return
-        if _includes_view(origin, held) or (
-            deltas is not None and self._history.can_restore_state(origin, held.digest)
-        ):
-            self._min_versions.setdefault(tile, 0)
+    def _queue_changed_tiles(self) -> None:
+        history, plan = self._history, self._context.plan
+        if not self._copier.is_copying:
+            self._due_tiles |= dict.fromkeys(history.pop_changed_tiles())
+        for shard, state in self._shard_states.items():
+            if (new_state := self._read_shard_state(shard)) != state:
+                self._shard_states[shard] = new_state
+                self._restorer.clear_shard(shard)
+                if plan.sortie.number or new_state.epoch:
+                    self._due_tiles |= dict.fromkeys(self._context.placement.get_tiles(shard))
 
-    def _queue_superseded_logs(self) -> None:
+    def _read_shard_state(self, shard: int) -> _ShardState:
         sortie = self._context.plan.sortie
-        for shard, tree in self._history.open_archive(sortie.number).trees.items():
-            is_known = 0 <= shard < len(self._context.placement.members)
-            if not is_known or (epoch := self._restorer.get_epoch(shard)) <= sortie.first_epoch:
-                continue
-            for end in tree.list_committed_ends():
-                source_epoch, key = get_term_epoch(end.term), (shard, epoch, end)
-                if source_epoch < epoch and key not in self._offered_logs:
-                    if (deltas := self._history.list_log_deltas(shard, end)) is None:
-                        continue
-                    self._restorer.add_deltas(deltas, source_epoch)
-                    self._offered_logs.add(key)
+        tree = self._history.open_archive(sortie.number).trees[shard]
+        epoch = max(self._restorer.get_epoch(shard), sortie.first_epoch)
+        ends = tree.list_committed_ends() if epoch > sortie.first_epoch else ()
+        superseded_ends = tuple(end for end in ends if get_term_epoch(end.term) < epoch)
+        return _ShardState(epoch, tree.is_final(tree.end), superseded_ends)
 
+    def _compare_due_tiles(self) -> None:
+        max_replay_count = self._history.replay_count + _MAX_REPLAY_COUNT
+        while self._due_tiles and self._history.replay_count < max_replay_count:
+            self._compare_tile(tile := next(iter(self._due_tiles)))
+            del self._due_tiles[tile]
 
-def _includes_view(origin: Origin, view: ViewId) -> bool:
-    is_earlier = (
-        get_epoch(view.version) == get_epoch(origin.version) and view.version < origin.version
-    )
-    return is_earlier or view.digest == origin.digest
+    def _compare_tile(self, tile: int) -> None:
+        """A held view that the tile will then include needs no merge."""
+        shard, sortie = self._context.placement.tile_shards[tile], self._context.plan.sortie
+        epoch, offered_ids = self._shard_states[shard].epoch, self._restorer.get_offered_ids(shard)
+        missing = list_missing_deltas(self._history, tile, epoch, offered_ids)
+        for source_epoch, delta in missing.deltas:
+            self._restorer.add_delta(delta, source_epoch)
+        self._uncertain_tiles.discard(tile)
+        if not missing.is_complete:
+            self._uncertain_tiles.add(tile)
+        held = self._views.get_name(tile)
+        if held is None or get_epoch(held.version) >= sortie.first_epoch:
+            return
+        if includes_view(self._history, tile, held, with_archives=True):
+            self._min_versions.setdefault(tile, 0)

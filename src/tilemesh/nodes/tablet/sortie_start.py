@@ -1,7 +1,7 @@
 """Prepares a tablet's disk for a later sortie, while its node is not running."""
 
-from collections.abc import Sequence
 from contextlib import suppress
+from typing import NamedTuple
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.map_writer import MapWriter
@@ -11,17 +11,54 @@ from tilemesh.protocol.hardware import Disk
 from tilemesh.protocol.messages import Quality, ViewId
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import replace_epoch
-from tilemesh.replication.checkpoint.history import RebuiltTile, SiteHistory
-from tilemesh.replication.checkpoint.records import compute_checkpoint_digest
-from tilemesh.replication.checkpoint.store import CheckpointFile
+from tilemesh.replication.checkpoint.history import SiteHistory
+from tilemesh.replication.checkpoint.lineage import includes_view
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.witness import initialize_witness
 
+_MAX_NAMED_COUNT = 10
 
-def build_checkpoint(disk: Disk, plan: MissionPlan) -> list[RebuiltTile]:
-    """Return, by tile, what this tablet's archives give before the sortie of `plan`."""
-    history = SiteHistory(disk.open_file, plan, SceneModel(plan.merge_rule))
-    return [history.rebuild_tile(tile, plan.sortie.number) for tile in range(plan.grid.tile_count)]
+
+class HistoryGaps(NamedTuple):
+    """Why a checkpoint from one tablet may lack acknowledged deltas."""
+
+    descriptions: list[str]
+    entry_count: int
+    """Of the last sortie's logs, those that the tablet can replay."""
+
+
+def find_history_gaps(history: SiteHistory) -> HistoryGaps:
+    """Verify the files of the last sortie, and rebuild what can be.
+
+    A single tablet has confirmed every acknowledged delta, so its logs need not be final.
+    """
+    plan, descriptions = history.plan, []
+    sortie, tiles = plan.sortie.number, range(plan.grid.tile_count)
+    open_shards, trees = history.list_open_shards(sortie), history.open_archive(sortie).trees
+    missing_tiles = [tile for tile in tiles if history.read_start(sortie, tile) is None]
+    entry_count = sum(history.find_replayable_end(n, tree.end).index for n, tree in trees.items())
+    if history.is_archive_damaged(sortie):
+        descriptions.append(
+            f"its archive of sortie {sortie} is damaged, in the logs of shards "
+            f"{format_numbers(open_shards)}"
+        )
+    elif open_shards and len(plan.tablet_ids) > 1:
+        descriptions.append(
+            f"its archive of sortie {sortie} has {entry_count} entries, but not the ends of the "
+            f"logs of shards {format_numbers(open_shards)}"
+        )
+    if missing_tiles:
+        descriptions.append(
+            f"it lacks the states with which sortie {sortie} started tiles "
+            f"{format_numbers(missing_tiles)}, and cannot rebuild them"
+        )
+    return HistoryGaps(descriptions, entry_count)
+
+
+def format_numbers(numbers: list[int]) -> str:
+    omitted_count = len(numbers) - _MAX_NAMED_COUNT
+    text = ", ".join(map(str, numbers[:_MAX_NAMED_COUNT]))
+    return f"{text} and {omitted_count} more" if omitted_count > 0 else text
 
 
 def has_views(disk: Disk) -> bool:
@@ -31,25 +68,21 @@ def has_views(disk: Disk) -> bool:
     return False
 
 
-def prepare_tablet(
-    disk: Disk, tablet_id: int, plan: MissionPlan, tiles: Sequence[RebuiltTile], now: float
-) -> None:
-    """If `tiles` are the sortie's checkpoint, store it with its views, which saves their feed.
+def prepare_tablet(disk: Disk, tablet_id: int, plan: MissionPlan, now: float) -> None:
+    """Store the views of the sortie's checkpoint, which saves their feed.
 
-    Otherwise the running tablet finds the difference; see `reconciler`.
+    A held view that may have more is kept, until the running tablet has restored that.
     """
     writer, sortie = MapWriter(disk, create_map_layout(plan, tablet_id)), plan.sortie
     initialize_witness(disk, tablet_id, plan)
-    if compute_checkpoint_digest(t.checkpoint.origin for t in tiles) != sortie.checkpoint_digest:
-        return
-    file = CheckpointFile(disk.open_file, plan.mission_id, sortie.number, plan.grid.tile_count)
     model, version = SceneModel(plan.merge_rule), replace_epoch(1, sortie.first_epoch)
-    for tile, (checkpoint, digests) in enumerate(tiles):
-        file.write_tile(checkpoint)
-        held, state = writer.newest_views.get(tile), checkpoint.load_state()
-        if state and writer.is_loaded and (held is None or held.digest in digests):
+    history = SiteHistory(disk.open_file, plan, model)
+    for tile in range(plan.grid.tile_count if writer.is_loaded else 0):
+        start, held = history.read_start(sortie.number, tile), writer.newest_views.get(tile)
+        if not (start and (state := start.load_state())):
+            continue
+        held_id = held and ViewId(held.version, held.digest, held.quality)
+        if held_id is None or includes_view(history, tile, held_id, with_archives=False):
             data = model.encode_view(model.build_view(state, Quality.FULL))
-            view_id = ViewId(version, state.digest, Quality.FULL)
-            writer.append_view(now, tile, view_id, data)
+            writer.append_view(now, tile, ViewId(version, state.digest, Quality.FULL), data)
     writer.sync()
-    file.mark_as_built(sortie.checkpoint_digest)

@@ -43,7 +43,7 @@ class LogTree:
 
     def has_segment(self, segment: Segment) -> bool:
         """Return whether adding `segment` would change nothing."""
-        return (
+        return segment in self._orphans.get(segment.previous, ()) or (
             self.has_position(segment.end)
             and self._find_ancestor(segment.end, segment.commit_index) in self._committed
             and (self.is_final(segment.end) or not segment.is_final)

@@ -18,14 +18,11 @@ from tilemesh.replication.checkpoint.records import (
     CheckpointMessage,
     Chunk,
     ChunkRequest,
-    OriginQuery,
-    TileCheckpoint,
 )
 from tilemesh.replication.checkpoint.store import MAX_RECORD_BYTES, CheckpointFile
 from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.replication.wire import encode_message
 
-_TYPICAL_RECORD_BYTES: Final = 11_000
 _MIN_TIMEOUT_S: Final = 3.0
 _READ_OPERATIONS_PER_BYTE: Final = 2
 _INFLATE_OPERATIONS_PER_BYTE: Final = 6
@@ -33,10 +30,17 @@ _PENDING_TILE_BYTES: Final = 100
 
 
 class CheckpointCopy:
-    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, mesh: Mesh) -> None:
+    def __init__(
+        self,
+        node_id: int,
+        plan: MissionPlan,
+        platform: Platform,
+        mesh: Mesh,
+        file: CheckpointFile | None = None,
+    ) -> None:
         self._node_id, self._plan, self._mesh = node_id, plan, mesh
         self._charge_operations = platform.charge_operations
-        self.file = CheckpointFile(
+        self.file = file or CheckpointFile(
             platform.disk.open_file, plan.mission_id, plan.sortie.number, plan.grid.tile_count
         )
         self.missing_tiles: dict[int, None] = {}
@@ -59,15 +63,14 @@ class CheckpointCopy:
             self.missing_tiles |= dict.fromkeys(t for t in tiles if not self._read_record(t))
         return self.missing_tiles.keys().isdisjoint(tiles)
 
-    def add_tile(self, checkpoint: TileCheckpoint) -> None:
-        """Store a record that this node has rebuilt, which ends any transfer of it."""
-        tile = checkpoint.origin.tile
-        if not self._read_record(tile):
-            self.file.write_tile(checkpoint)
-            self.file.sync()
-        if tile == next(iter(self.missing_tiles), None):
+    def set_missing_tiles(self, tiles: Iterable[int]) -> None:
+        """For a tablet, which also rebuilds records. That ends any transfer of them."""
+        missing_tiles, first = dict.fromkeys(tiles), next(iter(self.missing_tiles), None)
+        if first is not None and first in missing_tiles:
+            missing_tiles = {first: None} | missing_tiles
+        else:
             self._buffer = bytearray()
-        self.missing_tiles.pop(tile, None)
+        self.missing_tiles = missing_tiles
 
     def load_state(self, tile: int) -> TileState | None:
         """Return None for an unmapped tile. Call `request_tiles` first."""
@@ -79,7 +82,7 @@ class CheckpointCopy:
         self._charge_operations(_INFLATE_OPERATIONS_PER_BYTE * state.nbytes if state else 0)
         return state
 
-    def choose_peer(self, miss_count: int) -> int:
+    def _choose_peer(self, miss_count: int) -> int:
         """Return the nearest node with a disk, or after misses each other one in turn."""
         plan, get_cost = self._plan, self._mesh.estimate_cost
         peers = [n for n in (*plan.replica_ids, *plan.tablet_ids) if n != self._node_id]
@@ -88,11 +91,6 @@ class CheckpointCopy:
 
     def handle_message(self, now: float, source: int, message: CheckpointMessage) -> None:
         match message:
-            case OriginQuery(tiles):
-                reply = self.file.list_origins(tiles)
-                read_bytes = _TYPICAL_RECORD_BYTES * len(reply.origins)
-                self._charge_operations(_READ_OPERATIONS_PER_BYTE * read_bytes)
-                self._send_message(now, source, reply, TrafficClass.CATCH_UP)
             case ChunkRequest():
                 chunk = self.file.read_chunk(message)
                 self._charge_operations(_READ_OPERATIONS_PER_BYTE * chunk.record_bytes)
@@ -105,7 +103,7 @@ class CheckpointCopy:
     def poll(self, now: float) -> None:
         if self.missing_tiles and now >= self._retries.due_at:
             if self._peer is None or self._retries.attempt_count:
-                self._peer = self.choose_peer(self._miss_count)
+                self._peer = self._choose_peer(self._miss_count)
                 self._miss_count += 1
             urgent_tiles = dict.fromkeys(t for t in self.urgent_tiles if t in self.missing_tiles)
             if not self._buffer:
@@ -122,7 +120,7 @@ class CheckpointCopy:
         if not chunk.data or chunk.record_bytes > MAX_RECORD_BYTES:
             self._peer = None  # The next timer tick asks another.
             return
-        self._peer, self._miss_count = source, 0
+        self._peer = source
         self._buffer += chunk.data
         if len(self._buffer) >= chunk.record_bytes:
             record, self._buffer = bytes(self._buffer), bytearray()
@@ -130,6 +128,9 @@ class CheckpointCopy:
             if self._read_record(chunk.tile):
                 self.file.sync()
                 del self.missing_tiles[chunk.tile]
+                self._miss_count = 0
+            else:
+                self._peer = None  # It may have the record of another state.
         self.poll(now)
 
     def _read_record(self, tile: int) -> bytes:

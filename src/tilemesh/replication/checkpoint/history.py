@@ -1,93 +1,171 @@
-"""Replays a tablet's archives, each from the checkpoint of its sortie.
+"""A tablet's archives, and the checkpoints from which they replay.
 
-Only committed entries count: an acknowledgement waits until a tablet knows that its entry is. So
-a checkpoint is a state of a log that no leader replaces, and only a recovery can branch that log.
+A checkpoint record counts only if the manifest names its state. One that is missing or damaged is
+rebuilt from earlier logs, or else listed in `missing_starts`, to be fetched and reported.
 """
 
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import takewhile
-from typing import Final, NamedTuple
+from collections.abc import Iterator
+from itertools import chain
 
-from msgspec.structs import replace
-
-from tilemesh.model.field.tile_state import TileState
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.protocol.hardware import FileOpener
-from tilemesh.protocol.messages import DeltaId, Restored, Submit
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.protocol.versions import get_epoch
+from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.archive.messages import LOG_START, LogPosition, Segment
 from tilemesh.replication.archive.store import Archive
-from tilemesh.replication.checkpoint.records import Origin, Prefix, TileCheckpoint
+from tilemesh.replication.checkpoint.manifest import ManifestEntry, decode_manifest
+from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
-from tilemesh.replication.raft.epochs import get_term_epoch
-from tilemesh.replication.raft.messages import Entry
-from tilemesh.replication.restore.tile_replay import TileReplay
+from tilemesh.replication.checkpoint.tile_logs import ReplayStep, TileLog, TileLogIndex, replay_log
+from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.tile_records import create_snapshot
-
-_MAX_RESTORED_COUNT: Final = 800
-"""Of one tile, so that its origin fits in a message."""
-
-
-class RebuiltTile(NamedTuple):
-    checkpoint: TileCheckpoint
-    digests: set[int]
-    """Of the states in its last sortie, which the checkpoint includes."""
-
-
-class _TileLog(NamedTuple):
-    epochs: list[int]
-    """Of the shard's log, ascending."""
-    commands: list[tuple[int, Submit]]
-    """Each with its epoch."""
-
-
-class _Step(NamedTuple):
-    submit: Submit
-    replay: TileReplay
-    """Valid until the next step."""
-    version: int
-    state: TileState
-    command_count: int
-    is_from_earlier_sortie: bool
 
 
 class SiteHistory:
-    """Covers the sorties up to that of `plan`. Methods raise `sqlite3.Error` if a file fails."""
+    """Covers the sorties up to that of `plan`. Methods raise `sqlite3.Error` if a file fails.
+
+    A tile's start is its record in a sortie's checkpoint.
+    """
 
     def __init__(self, open_file: FileOpener, plan: MissionPlan, model: SceneModel) -> None:
-        self._open_file, self._plan, self._model = open_file, plan, model
+        self._open_file, self.plan, self._model = open_file, plan, model
+        self.plans = {item.sortie.number: item for item in (*plan.earlier_plans, plan)}
+        """By sortie with logs, ascending."""
         self._archives: dict[int, Archive] = {}
-        self._logs: dict[int, dict[int, list[_TileLog]]] = {}
-        """By earlier sortie and tile, the committed logs, the latest first."""
+        self._indices: dict[int, TileLogIndex] = {}
+        self._manifests: dict[int, list[ManifestEntry] | None] = {}
+        self._checkpoints: dict[int, CheckpointFile] = {}
+        self._shards: dict[int, set[int]] = {}
         self._replayable_tiles: set[int] = set()
-        """Those whose records of the present sortie are known to be intact and synced."""
+        """Those whose starts in the present sortie are known to be intact and synced."""
         self.blocking_tiles: dict[int, list[int]] = {}
-        """By shard, the tiles whose missing records keep its archived entries unconfirmed."""
+        """By shard, the tiles whose missing starts keep its archived entries unconfirmed."""
+        self.missing_starts = {sortie: set[int]() for sortie in self.plans}
+        """By sortie, the tiles whose starts could be neither read nor rebuilt."""
+        self.due_starts = {sortie: dict[int, None]() for sortie in self.plans}
+        """By sortie, the tiles whose starts are to be verified, or rebuilt from new logs."""
+        self._changed_shards: set[tuple[int, int]] = set()
+        self._changed_tiles: set[int] = set()
+        self.replay_count = 0
 
     def open_archive(self, sortie: int) -> Archive:
         """Return the one object that may write the sortie's file."""
         if sortie not in self._archives:
-            self._archives[sortie] = Archive(self._open_file, self._plan.mission_id, sortie)
+            self._archives[sortie] = Archive(self._open_file, self.plan.mission_id, sortie)
         return self._archives[sortie]
 
     def open_checkpoint(self, sortie: int) -> CheckpointFile:
-        plan = self._plan
-        return CheckpointFile(self._open_file, plan.mission_id, sortie, plan.grid.tile_count)
+        if sortie not in self._checkpoints:
+            plan, manifest = self.plan, self.get_manifest(sortie)
+            origins = [entry.origin for entry in manifest or ()]
+            self._checkpoints[sortie] = CheckpointFile(
+                self._open_file, plan.mission_id, sortie, plan.grid.tile_count, origins
+            )
+        return self._checkpoints[sortie]
+
+    def get_manifest(self, sortie: int) -> list[ManifestEntry] | None:
+        if sortie not in self._manifests:
+            self._manifests[sortie] = decode_manifest(self.plans[sortie])
+        return self._manifests[sortie]
+
+    def get_logs(self, sortie: int, tile: int) -> list[TileLog]:
+        """Return the committed logs, the latest first."""
+        if sortie not in self._indices:
+            self._indices[sortie] = TileLogIndex(self.open_archive(sortie))
+        return self._indices[sortie].get_logs(tile)
+
+    def list_open_shards(self, sortie: int) -> list[int]:
+        """Return the shards whose archived logs are not final."""
+        if sortie not in self._shards:
+            self._shards[sortie] = set(plan_shards(self.plans[sortie]).tile_shards)
+        return self.open_archive(sortie).list_open_shards(self._shards[sortie])
+
+    def is_archive_damaged(self, sortie: int) -> bool:
+        """Unreadable bytes have held nothing that final logs lack."""
+        archive = self.open_archive(sortie)
+        return archive.has_unreadable_bytes and bool(self.list_open_shards(sortie))
+
+    def list_shortened_tiles(self, sortie: int) -> list[int]:
+        """Return those of which a later checkpoint has more of the sortie's log than this disk."""
+        manifests = filter(None, map(self.get_manifest, self.plans))
+        origins = {entry.origin for manifest in manifests for entry in manifest}
+        return sorted(
+            origin.tile
+            for origin in origins
+            if origin.version and origin.sortie == sortie
+            if not self._may_reach_version(sortie, origin.tile, origin.version)
+        )
+
+    def needs_start(self, sortie: int, tile: int) -> bool:
+        return sortie == self.plan.sortie.number or bool(self.get_logs(sortie, tile))
+
+    def pop_changed_tiles(self) -> list[int]:
+        """Return those with logs or starts that have come from other nodes since the last call."""
+        shards, self._changed_shards = self._changed_shards, set()
+        tiles, self._changed_tiles = self._changed_tiles, set()
+        for sortie, shard in shards:
+            tree = self.open_archive(sortie).trees[shard]
+            entries = (entry for log in tree.list_logs() for entry in log.entries)
+            tiles.update(entry.command.tile for entry in entries if entry.command)
+        return sorted(tiles)
 
     def add_segment(self, sortie: int, segment: Segment) -> bool:
         """Return whether the segment was new."""
-        archive = self.open_archive(sortie)
-        if archive.trees[segment.shard].has_segment(segment):
-            return False
-        archive.add_segment(segment)
-        self._logs.pop(sortie, None)
-        return True
+        is_new = self.open_archive(sortie).add_segments([segment])
+        if is_new:
+            self._changed_shards.add((sortie, segment.shard))
+            self._retry_starts(sortie + 1)
+        return is_new
+
+    def add_record(self, sortie: int, tile: int, record: bytes) -> None:
+        file = self.open_checkpoint(sortie)
+        if file.write_record(tile, record):
+            file.sync()
+            self.read_start(sortie, tile)
+
+    def add_history(self, source: "SiteHistory") -> None:
+        """Add the archives of `source`, and its starts of the present sortie."""
+        for sortie in self.plans:
+            self.open_archive(sortie).add_segments(source.open_archive(sortie).segments)
+        self.add_checkpoint(source)
+
+    def add_checkpoint(self, source: "SiteHistory") -> None:
+        """Add its starts of the present sortie."""
+        sortie = self.plan.sortie.number
+        file, source_file = self.open_checkpoint(sortie), source.open_checkpoint(sortie)
+        tiles = range(self.plan.grid.tile_count if sortie else 0)
+        missing_tiles = (tile for tile in tiles if not file.read_record(tile))
+        if sum(file.write_record(tile, source_file.read_record(tile)) for tile in missing_tiles):
+            file.sync()
+        self._retry_starts(0)
+
+    def read_start(self, sortie: int, tile: int) -> TileCheckpoint | None:
+        """Rebuild and store a missing one. That needs no sync, since it can be repeated."""
+        if not sortie:
+            return TileCheckpoint(Origin(tile))
+        file, missing_tiles = self.open_checkpoint(sortie), self.missing_starts[sortie]
+        may_rebuild = not self.is_start_lost(sortie, tile)
+        self.due_starts[sortie].pop(tile, None)
+        start = file.read_tile(tile)
+        if start is None and sortie == self.plan.sortie.number:
+            self._replayable_tiles.discard(tile)
+        if start is None and may_rebuild and (start := self._rebuild_start(sortie, tile)):
+            file.write_tile(start)
+        if start is None:
+            missing_tiles.add(tile)
+        elif tile in missing_tiles:
+            missing_tiles.remove(tile)
+            self._changed_tiles.add(tile)
+            self._retry_starts(0, {tile})
+        return start
+
+    def is_start_lost(self, sortie: int, tile: int) -> bool:
+        """Return whether only another node can supply it."""
+        return tile in self.missing_starts[sortie] and tile not in self.due_starts[sortie]
 
     def find_replayable_end(self, shard: int, end: LogPosition) -> LogPosition:
         """Return the last position up to `end` to which this disk replays the present log."""
-        sortie = self._plan.sortie.number
+        sortie = self.plan.sortie.number
         if not sortie:
             return end
         entries = self.open_archive(sortie).trees[shard].list_entries(end)
@@ -102,129 +180,37 @@ class SiteHistory:
         index = tiles.index(missing[0]) if missing else end.index
         return LogPosition(entries[index - 1].term, index) if index else LOG_START
 
-    def rebuild_tile(self, tile: int, next_sortie: int) -> RebuiltTile:
-        """Continue from the latest sortie before `next_sortie` whose start this tablet knows."""
-        for sortie in reversed(range(next_sortie)):
-            if (checkpoint := self._read_start(sortie, tile)) is None:
-                continue
-            earlier, logs = checkpoint.origin, self._get_logs(sortie, tile)
-            digests, restored_ids, step = {earlier.digest}, list(earlier.restored_ids), None
-            for step in self._replay_log(logs[0], checkpoint) if logs else ():
-                digests.add(step.state.digest)
-                if step.is_from_earlier_sortie:
-                    restored_ids.append(step.submit.delta_id)
-            if step:
-                origin = Origin(tile, sortie, step.version, step.state.digest, None)
-                if earlier.prefixes is not None and len(restored_ids) <= _MAX_RESTORED_COUNT:
-                    prefixes = *earlier.prefixes, Prefix(sortie, step.command_count, origin.digest)
-                    origin = replace(origin, prefixes=prefixes, restored_ids=tuple(restored_ids))
-                checkpoint = TileCheckpoint(origin, create_snapshot(step.state.to_bytes()).snapshot)
-            return RebuiltTile(checkpoint, digests)
-        return RebuiltTile(TileCheckpoint(Origin(tile)), set())
+    def replay_log(self, log: TileLog, start: TileCheckpoint) -> Iterator[ReplayStep]:
+        self.replay_count += 1
+        return replay_log(self._model, self.plan.max_base_age, log, start)
 
-    def list_missing_deltas(self, origin: Origin) -> list[Restored] | None:
-        """Return the earlier sorties' deltas that `origin` lacks; None if that is unknown.
+    def _retry_starts(self, first_sortie: int, tiles: set[int] | None = None) -> None:
+        for sortie, missing_tiles in self.missing_starts.items():
+            if sortie >= first_sortie:
+                due_tiles = missing_tiles if tiles is None else missing_tiles & tiles
+                self.due_starts[sortie] |= dict.fromkeys(due_tiles)
 
-        It is unknown while `origin` is on a branch of a log that this tablet lacks. A sortie that
-        `origin` has skipped may have restored what `origin` has from elsewhere, so only its own
-        deltas count.
-        """
-        if origin.prefixes is None:
+    def _may_reach_version(self, sortie: int, tile: int, version: int) -> bool:
+        manifest = self.get_manifest(sortie)
+        start_count = manifest is None or bool(manifest[tile].origin.version)
+        counts = (start_count + len(log.commands) for log in self.get_logs(sortie, tile))
+        return max(counts, default=0) >= remove_epoch(version)
+
+    def _rebuild_start(self, sortie: int, tile: int) -> TileCheckpoint | None:
+        """Take the same state from another sortie's checkpoint, or replay the log that made it."""
+        if (manifest := self.get_manifest(sortie)) is None:
             return None
-        deltas, included_ids = list[Restored](), set(origin.restored_ids)
-        prefixes = {prefix.sortie: prefix for prefix in origin.prefixes}
-        for sortie in range(self._plan.sortie.number):
-            logs, prefix = self._get_logs(sortie, origin.tile), prefixes.get(sortie)
-            included_count = prefix.command_count if prefix and len(logs) == 1 else 0
-            later_ids = {s.delta_id for log in logs for _, s in log.commands[included_count:]}
-            if later_ids <= included_ids or not (start := self._read_start(sortie, origin.tile)):
-                continue
-            if prefix:
-                if (prefix_ids := self._find_prefix_ids(logs, start, prefix)) is None:
-                    return None
-                included_ids |= prefix_ids
-            for step in self._replay_logs(logs, start):
-                delta_id = step.submit.delta_id
-                if delta_id not in included_ids and (prefix or not step.is_from_earlier_sortie):
-                    deltas.append(step.replay.attach_base(step.submit))
-                    included_ids.add(delta_id)
-        return deltas
-
-    def can_restore_state(self, origin: Origin, digest: int) -> bool:
-        """Return whether `origin` and the archives together hold all deltas of an earlier state."""
-        for sortie in reversed(range(self._plan.sortie.number)):
-            if (start := self._read_start(sortie, origin.tile)) is None:
-                continue
-            steps = self._replay_logs(self._get_logs(sortie, origin.tile), start)
-            if digest == start.origin.digest or any(step.state.digest == digest for step in steps):
-                if origin.includes(start.origin):
-                    return True
-                digest = start.origin.digest
-        return False
-
-    def list_log_deltas(self, shard: int, end: LogPosition) -> list[Restored] | None:
-        """Return what the present sortie's log applied up to `end`; None without its start."""
-        sortie, deltas = self._plan.sortie.number, list[Restored]()
-        entries = self.open_archive(sortie).trees[shard].list_entries(end)
-        for tile, log in _split_log(entries).items():
-            if (start := self._read_start(sortie, tile)) is None:
-                return None
-            deltas += (s.replay.attach_base(s.submit) for s in self._replay_log(log, start))
-        return deltas
-
-    def _read_start(self, sortie: int, tile: int) -> TileCheckpoint | None:
-        if not sortie:
-            return TileCheckpoint(Origin(tile))
-        return self.open_checkpoint(sortie).read_tile(tile)
-
-    def _find_prefix_ids(
-        self, logs: Sequence[_TileLog], start: TileCheckpoint, prefix: Prefix
-    ) -> set[DeltaId] | None:
-        """Return the deltas that `prefix` has applied, if it is of one of `logs`."""
-        for log in logs:
-            steps = self._replay_log(log, start)
-            included = list(takewhile(lambda s: s.command_count <= prefix.command_count, steps))
-            if included and included[-1].state.digest == prefix.digest:
-                return {step.submit.delta_id for step in included}
+        origin = manifest[tile].origin
+        if not origin.version:
+            return TileCheckpoint(origin)
+        for other in (n for n in self.plans if n > origin.sortie and n != sortie):
+            start = self.open_checkpoint(other).read_tile(tile)
+            if start and start.origin == origin:
+                return start
+        logs = self.get_logs(origin.sortie, tile)
+        may_reach = self._may_reach_version(origin.sortie, tile, origin.version)
+        if may_reach and (parent := self.read_start(origin.sortie, tile)):
+            for step in chain.from_iterable(self.replay_log(log, parent) for log in logs):
+                if step.version == origin.version and step.state.digest == origin.digest:
+                    return TileCheckpoint(origin, create_snapshot(step.state.to_bytes()).snapshot)
         return None
-
-    def _replay_logs(self, logs: Sequence[_TileLog], start: TileCheckpoint) -> Iterator[_Step]:
-        """Skip what a later log has decided: it has logged the refusal of a withdrawn delta."""
-        decided_ids = set[DeltaId]()
-        for log in logs:
-            steps = self._replay_log(log, start)
-            yield from (step for step in steps if step.submit.delta_id not in decided_ids)
-            decided_ids.update(submit.delta_id for _, submit in log.commands)
-
-    def _replay_log(self, log: _TileLog, start: TileCheckpoint) -> Iterator[_Step]:
-        if not log.commands:
-            return
-        tile = start.origin.tile
-        replay = TileReplay(self._model, self._plan.max_base_age, {0, *log.epochs})
-        replay.load_checkpoint(log.epochs[0], start.load_state())
-        for command_count, (epoch, submit) in enumerate(log.commands, 1):
-            if replay.apply_command(epoch, submit):
-                version = replay.get_version(tile)
-                state = replay.load_state(tile, version)
-                is_earlier = get_epoch(submit.base_version) < log.epochs[0]
-                yield _Step(submit, replay, version, state, command_count, is_earlier)
-
-    def _get_logs(self, sortie: int, tile: int) -> list[_TileLog]:
-        if sortie not in self._logs:
-            logs = {}
-            for tree in self.open_archive(sortie).trees.values():
-                branches = [_split_log(tree.list_entries(e)) for e in tree.list_committed_ends()]
-                for other in set[int]().union(*branches):
-                    logs[other] = [branch.get(other, _TileLog([], [])) for branch in branches]
-            self._logs[sortie] = logs
-        return self._logs[sortie].get(tile, [])
-
-
-def _split_log(entries: Sequence[Entry[Submit]]) -> dict[int, _TileLog]:
-    """Return the log of each tile that has commands in a shard's `entries`."""
-    commands = defaultdict(list)
-    for entry in entries:
-        if entry.command:
-            commands[entry.command.tile].append((get_term_epoch(entry.term), entry.command))
-    epochs = sorted({get_term_epoch(entry.term) for entry in entries})
-    return {tile: _TileLog(epochs, items) for tile, items in commands.items()}

@@ -6,7 +6,7 @@ import msgspec
 
 from tilemesh.protocol.messages import Message, Unsigned
 from tilemesh.replication.archive.messages import LogPosition, Segment
-from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest, OriginList, OriginQuery
+from tilemesh.replication.checkpoint.records import Chunk, ChunkRequest
 
 MAX_TERM_COUNT: Final = 512
 
@@ -25,7 +25,7 @@ class LogQuery(msgspec.Struct, frozen=True, array_like=True, tag=0):
     """See `LogTree.list_term_ends`."""
 
 
-HistoryQuery = LogQuery | OriginQuery | ChunkRequest | None
+HistoryQuery = LogQuery | ChunkRequest | None
 """None asks for the summaries."""
 
 
@@ -42,5 +42,4 @@ class HistoryReply(Message, frozen=True, tag=216):
     summaries: tuple[SortieSummary, ...] = ()
     """By sortie."""
     segments: tuple[Segment, ...] = ()
-    origins: OriginList | None = None
     chunk: Chunk | None = None

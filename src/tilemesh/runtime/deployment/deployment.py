@@ -144,6 +144,7 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
         has_floor_shards=plan.has_floor_shards,
         search_maximum=plan.search_maximum,
         sortie=plan.sortie,
+        earlier_plans=plan.earlier_plans,
     )
     if rebuilt != plan or flight_error_m > _FLIGHT_TOLERANCE_M:
         raise ScenarioError(

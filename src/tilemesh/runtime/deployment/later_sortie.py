@@ -16,15 +16,22 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from tilemesh.nodes.tablet.sortie_start import build_checkpoint, prepare_tablet
+from tilemesh.nodes.tablet.sortie_start import find_history_gaps, prepare_tablet
 from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.replication.archive.deadline import compute_closing_time
+from tilemesh.replication.registers.writes import Write
 from tilemesh.runtime.deployment.deployment import compute_flight_checksum, write_configs
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
 from tilemesh.runtime.deployment.host_time import read_host_time, write_host_time
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.node_config import NodeConfig, load_config
 from tilemesh.runtime.disk import SqliteDisk
+from tilemesh.runtime.history_files import (
+    CARRIED_HISTORY_NAME,
+    import_replica_disks,
+    open_carried_history,
+    open_history,
+)
 from tilemesh.runtime.json_files import write_json
 from tilemesh.runtime.launch.clock import read_uptime
 from tilemesh.runtime.launch.files import LaunchFiles, LaunchRecord
@@ -32,7 +39,7 @@ from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_files import lock_node_files
 from tilemesh.runtime.options import DEFAULT_OPTIONS
 from tilemesh.runtime.run_directory import RunDirectory
-from tilemesh.runtime.sortie_preparation import prepare_sortie, prepare_tablets
+from tilemesh.runtime.sortie_preparation import load_registers, prepare_sortie, store_checkpoint
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.launches import list_launches
 from tilemesh.scenario.loader import parse_scenario
@@ -65,6 +72,7 @@ class SiteDirectory:
         self._tablet_files = {n: files for n, files in self._tablet_files.items() if files.record}
         """Of the tablets that have run from here."""
         self._off_s, self._created_uptime_s = off_s, read_uptime()
+        self._gathered_writes: set[Write] = set()
 
     @property
     def _is_simulated(self) -> bool:
@@ -124,6 +132,24 @@ class SiteDirectory:
                 f"sortie {self.plan.sortie.number} is still on, and {reason}{remedy}"
             )
 
+    def gather_history(self, sources: Sequence[RunDirectory]) -> list[str]:
+        """Add the archives and landed disks that are here or in `sources` to the first tablet's.
+
+        Return why its checkpoint may still lack acknowledged deltas.
+        """
+        plan = self.plan
+        for source in sources:
+            if len(self._list_matching_plans(source)) > self.sortie_count:
+                raise ScenarioError(f"{source.path} has a later sortie; adopt that with --from")
+        with self._lock_tablets():
+            history = open_history(self._get_tablet_path(next(iter(self._tablet_files))), plan)
+            for source in self.directory, *sources:
+                for name in plan.list_names(plan.tablet_ids):
+                    history.add_history(open_history(source.get_database_path(name), plan))
+                history.add_history(open_carried_history(source, plan))
+                self._gathered_writes |= import_replica_disks(history, source, plan.replica_ids)
+            return find_history_gaps(history).descriptions
+
     def prepare_sortie(
         self, world: World, hosts: Sequence[Host] | None, output: RunDirectory, allows_blank: bool
     ) -> PreparedSortie:
@@ -140,12 +166,13 @@ class SiteDirectory:
         if plan.sortie.has_logs and earlier.node_hosts:
             plan = replace(plan, node_hosts=config.node_hosts)
         with self._lock_tablets():
-            tablet_ids = [plan.tablet_ids[earlier.tablet_ids.index(n)] for n in self._tablet_files]
+            tablet_id = plan.tablet_ids[earlier.tablet_ids.index(next(iter(self._tablet_files)))]
             if plan.sortie.has_logs:
                 for name in plan.list_names(plan.drone_ids):  # Left by an attempt that failed.
                     shutil.rmtree(self.directory.get_node_directory(name), ignore_errors=True)
                 mission = Mission(world, plan, self.directory.path, DEFAULT_OPTIONS)
-                rebuilt = prepare_sortie(mission, tablet_ids, tablet_ids, allows_blank=allows_blank)
+                checkpoint = prepare_sortie(mission, earlier, tablet_id, allows_blank=allows_blank)
+                load_registers(mission, self._gathered_writes)
                 plan = mission.plan
             output.create(scenario, self.directory.read_plan().list_sorties()[0])
             output.stamp_plan(plan)
@@ -155,34 +182,25 @@ class SiteDirectory:
             drone_ids = mesh_plan.drone_ids[-plan.drone_count :]
             self._export_drones(output, mesh_plan, drone_ids)
             write_configs(output, mesh_plan, config)
-            if plan.sortie.has_logs:  # A failure to write `output` must not change a tablet.
-                prepare_tablets(mission, rebuilt, self.read_time())
+            if plan.sortie.has_logs:
+                (output.path / CARRIED_HISTORY_NAME).mkdir()
+                carried = open_carried_history(output, plan)
+                store_checkpoint(carried, checkpoint)
+                carried.add_history(open_history(mission.get_database_path(tablet_id), plan))
+                # A failure to write `output` must not change a tablet.
+                self._prepare_tablets(output, plan, is_before_launch=True)
             self._copy_plans(output)
         return PreparedSortie(number, plan.sortie.launch_s, mesh_plan, config, drone_ids)
 
     def adopt_sorties(self, source: RunDirectory) -> None:
         """Take the sorties of `source` that this directory lacks."""
-        own_plans, plans = (d.read_plan().list_sorties() for d in (self.directory, source))
-        if plans[0].key != self.plan.key:
-            raise ScenarioError(f"{source.path} and {self.directory.path} are of different sites")
-        if self._tablet_files and plans[0].launch_id != self.plan.launch_id:
-            raise ScenarioError(f"{source.path} is of another launch than {self.directory.path}")
-        for own, other in zip(own_plans[1:], plans[1:], strict=False):
-            if own != other:
-                raise ScenarioError(
-                    f"{source.path} has another sortie {own.sortie.number} than "
-                    f"{self.directory.path}. Fly only one of the two"
-                )
-        if len(plans) <= len(own_plans):
+        if len(self._list_matching_plans(source)) <= self.sortie_count:
             raise ScenarioError(f"{self.directory.path} has every sortie of {source.path}")
-        plan, earlier = source.read_current_plan(), self.plan
+        plan = source.read_current_plan()
         now = self.read_time() if self._tablet_files else math.inf
         with self._lock_tablets():
-            is_new = plan.sortie.number > earlier.sortie.number
-            # Once its shards have voted, a tablet must not look like one that never has.
-            if is_new and now < plan.sortie.start_s:
-                for node_id in self._tablet_files:
-                    self._prepare_tablet(plan, plan.tablet_ids[earlier.tablet_ids.index(node_id)])
+            if plan.sortie.number > self.plan.sortie.number:
+                self._prepare_tablets(source, plan, is_before_launch=now < plan.sortie.start_s)
             for name in plan.list_names(plan.drone_ids) if self._is_simulated else ():
                 path = self.directory.get_node_directory(name)
                 shutil.copytree(source.get_node_directory(name), path, dirs_exist_ok=True)
@@ -220,10 +238,38 @@ class SiteDirectory:
         joined_hosts = (indices[index % len(indices)] for index in range(plan.drone_count))
         return replace(config, hosts=all_hosts, node_hosts=(*config.node_hosts, *joined_hosts))
 
-    def _prepare_tablet(self, plan: MissionPlan, node_id: int) -> None:
-        path = self.directory.get_database_path(plan.get_node_name(node_id))
-        with closing(SqliteDisk(path, None, use_fsync=True)) as disk:
-            prepare_tablet(disk, node_id, plan, build_checkpoint(disk, plan), self.read_time())
+    def _list_matching_plans(self, source: RunDirectory) -> Sequence[MissionPlan]:
+        """Return the plans of `source`, unless one differs from this directory's."""
+        own_plans, plans = (d.read_plan().list_sorties() for d in (self.directory, source))
+        if plans[0].key != self.plan.key:
+            raise ScenarioError(f"{source.path} and {self.directory.path} are of different sites")
+        if self._tablet_files and plans[0].launch_id != self.plan.launch_id:
+            raise ScenarioError(f"{source.path} is of another launch than {self.directory.path}")
+        for own, other in zip(own_plans[1:], plans[1:], strict=False):
+            if own != other:
+                raise ScenarioError(
+                    f"{source.path} has another sortie {own.sortie.number} than "
+                    f"{self.directory.path}. Fly only one of the two"
+                )
+        return plans
+
+    def _get_tablet_path(self, node_id: int) -> Path:
+        """Return its database's path, in a directory that exists."""
+        path = self.directory.get_database_path(self.plan.get_node_name(node_id))
+        path.parent.mkdir(exist_ok=True)
+        return path
+
+    def _prepare_tablets(
+        self, source: RunDirectory, plan: MissionPlan, *, is_before_launch: bool
+    ) -> None:
+        """Once its shards have voted, a tablet must not look like one that never has."""
+        carried = open_carried_history(source, plan)
+        for earlier_id in self._tablet_files:
+            open_history(path := self._get_tablet_path(earlier_id), plan).add_history(carried)
+            if is_before_launch:
+                node_id = plan.tablet_ids[self.plan.tablet_ids.index(earlier_id)]
+                with closing(SqliteDisk(path, None, use_fsync=True)) as disk:
+                    prepare_tablet(disk, node_id, plan, self.read_time())
 
     def _export_drones(
         self, output: RunDirectory, plan: MissionPlan, drone_ids: Sequence[int]

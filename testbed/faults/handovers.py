@@ -1,0 +1,93 @@
+"""Flies incidents of three sorties in which one of two tablets fails in every way, and audits them.
+
+    python -m testbed.faults.handovers FIRST_SEED SEED_COUNT
+
+That tablet starts late, crashes, is cut off, wiped, rolled back or destroyed, and bits flip in its
+archives and checkpoints, in flight and between sorties. The operator may prepare sorties on it
+regardless. Shards lose all their members and are recovered, and no replica's disk may come home.
+The other tablet is spared, so the last map must have every acknowledged delta once.
+"""
+
+import random
+import sys
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+from unittest import mock
+
+from testbed.faults.incidents import search_seeds
+from testbed.missions.incidents import (
+    SORTIE_OVERRIDES,
+    create_recovering_options,
+    flip_bit,
+    keep_destroyed_logs,
+    list_sorties,
+    patch_landings,
+    patch_preparing_tablet,
+    simulate_incident,
+)
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.runtime import sorties
+from tilemesh.runtime.disk import list_node_files
+
+START_TIMES_S = 0, 1000, 2000
+RADIO_TIME_S = 160
+FAULTY_NAME = "tablet-1"
+
+
+def draw_keys(generator):
+    faults = []
+    for start_s in START_TIMES_S:
+        kinds = ["crash", "wipe", "rollback", "out_of_range"] + ["destroy"] * (start_s > 0)
+        at_s = start_s + generator.uniform(1, RADIO_TIME_S + 40)
+        fault = {"kind": generator.choice(kinds), "at_s": at_s, "target": "tablet", "tablet": 1}
+        faults.append(fault | {"duration_s": generator.uniform(1, RADIO_TIME_S)})
+        if generator.random() < 0.5:
+            at_s = start_s + generator.uniform(5, 20 if start_s == START_TIMES_S[-1] else 120)
+            faults.append({"kind": "destroy", "target": "replicas", "count": 3, "at_s": at_s})
+    entrances = [generator.randrange(2) for _ in START_TIMES_S[1:]]
+    return {
+        "duration_s": 3000,
+        "faults": faults,
+        "tablets": [{"entrance": 1, "start_s": generator.choice([0, 0, 500, 1020])}],
+        "sorties": list_sorties(START_TIMES_S[1:], entrances),
+    }
+
+
+def find_violations(seed, output_directory):
+    generator = random.Random(seed)
+    keys = draw_keys(generator)
+    options, prepare_disks = create_recovering_options(output_directory), sorties._prepare_disks
+
+    def flip_random_bit(probability):
+        paths = sorted(list_node_files(Path(output_directory, "nodes", FAULTY_NAME, "node.sqlite")))
+        if paths and generator.random() < probability:
+            path = generator.choice(paths)
+            flip_bit(path, generator.randrange(path.stat().st_size))
+
+    def act_on_tablets(t, telemetry):
+        options.monitor(t, telemetry)
+        flip_random_bit(0.02)
+
+    def damage_and_prepare_disks(*arguments):
+        flip_random_bit(0.7)
+        prepare_disks(*arguments)
+
+    with ExitStack() as stack:
+        stack.enter_context(keep_destroyed_logs())
+        stack.enter_context(mock.patch.object(sorties, "_prepare_disks", damage_and_prepare_disks))
+        if generator.random() < 0.7:
+            stack.enter_context(patch_landings(None))
+        if generator.random() < 0.7:
+            stack.enter_context(patch_preparing_tablet())
+        overrides = *SORTIE_OVERRIDES, f"swarm.radio_time_s={RADIO_TIME_S}", f"seed={seed}"
+        run_options = replace(options, monitor=act_on_tablets)
+        simulate_incident(output_directory, *overrides, options=run_options, **keys)
+    mismatches = replay_run(output_directory).mismatches
+    mismatches = [text for text in mismatches if f"{FAULTY_NAME} has a damaged" not in text]
+    return audit_run(output_directory).violations + mismatches
+
+
+if __name__ == "__main__":
+    sys.exit(search_seeds(find_violations, *map(int, sys.argv[1:])))
