@@ -200,13 +200,13 @@ def _prepare_node(
     if not is_tablet:
         load_node_kernels(plan)
         return None
-    from tilemesh.viewer.marker_exchange import start_marker_exchange
+    from tilemesh.viewer.annotation_thread import start_annotation_thread
     from tilemesh.viewer.server import create_viewer_hook
     from tilemesh.viewer.server_process import preload_server
 
     server = stack.enter_context(preload_server()) if viewer else None
     load_node_kernels(plan)
     if viewer is None or server is None:
-        return start_marker_exchange
+        return start_annotation_thread
     server.wait_for_kernels()
     return create_viewer_hook(viewer, preloaded_server=server)

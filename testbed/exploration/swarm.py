@@ -36,7 +36,7 @@ _TABLET_STATE = FlightState(FlightPhase.LANDED, 0.0, 0.0, has_autopilot=True)
 class Node:
     """The platform and the mesh of one `Navigation`."""
 
-    localizer = None
+    localizer, is_launch_boot = None, False
     max_broadcast_bytes = 238
 
     def __init__(self, swarm, node_id):
@@ -59,6 +59,7 @@ class Node:
                 platform=self,
                 mesh=self,
                 reporter=self,
+                is_order_confirmed=True,
                 send_message=self.send_message,
             )
         )

@@ -1,5 +1,7 @@
 """Drones fly home on an order, and before their battery or their radio ends."""
 
+import pytest
+
 from testbed.exploration.buildings import SITES
 from testbed.exploration.flights import (
     are_all_home,
@@ -82,3 +84,15 @@ def test_scouts_keep_the_battery_for_a_recall_only_once_the_map_has_stopped_grow
     swarm.issue_order(FlightOrder.RETURN)
     fly_until(swarm, lambda: are_all_home(swarm), 150)
     assert len(list_returned(swarm)) == 6
+
+
+@pytest.mark.parametrize("is_optional", [True, False])
+def test_only_a_task_that_is_not_optional_spends_the_reserve(is_optional):
+    swarm = Swarm(create_world("swarm.flight_time_s=150"))
+    swarm.has_permit = True
+    for _ in range(10):
+        swarm.regions.add_tasks(swarm.t, range(swarm.plan.grid.tile_count), is_optional=is_optional)
+        swarm.run_until(lambda: False, 30)
+    swarm.issue_order(FlightOrder.RETURN)
+    swarm.run_until(lambda: are_all_home(swarm), 100)
+    assert (len(list_returned(swarm)) == swarm.plan.drone_count) == is_optional

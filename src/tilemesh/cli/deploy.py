@@ -121,13 +121,13 @@ def run_planned_nodes(
     from tilemesh.runtime.mission import Mission
     from tilemesh.runtime.options import RunOptions, TabletHook
     from tilemesh.runtime.processes.warm_up import warm_kernels
+    from tilemesh.viewer.annotation_thread import start_annotation_thread
     from tilemesh.viewer.endpoint import create_endpoint
-    from tilemesh.viewer.marker_exchange import start_marker_exchange
     from tilemesh.viewer.server import create_viewer_hook
     from tilemesh.viewer.warm_up import PAGE_TASKS
 
     config, directory = read_config(config_path)
-    tablet_hook: TabletHook = start_marker_exchange
+    tablet_hook: TabletHook = start_annotation_thread
     if viewer:
         endpoints = {
             get_tablet_name(number): create_endpoint(

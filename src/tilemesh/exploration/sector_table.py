@@ -9,7 +9,7 @@ page, whether it is finished.
 
 import math
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from typing import Annotated, Final
 
@@ -21,7 +21,11 @@ from tilemesh.exploration.blocks import count_bits
 from tilemesh.exploration.compression import deflate, inflate
 from tilemesh.exploration.cost_field import has_rare_openings
 from tilemesh.exploration.deployment import plan_first_claims, plan_first_goals
-from tilemesh.exploration.frontiers.cell_map import CellMap, has_memory_for_cells
+from tilemesh.exploration.frontiers.cell_map import (
+    CellMap,
+    estimate_cell_bytes,
+    has_memory_for_cells,
+)
 from tilemesh.exploration.passages.table import PassageTable
 from tilemesh.exploration.sectors import (
     COMPLETE,
@@ -91,7 +95,13 @@ class Update(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SectorTable:
-    def __init__(self, plan: MissionPlan, charge: ChargeOperations) -> None:
+    def __init__(
+        self,
+        plan: MissionPlan,
+        charge: ChargeOperations,
+        reserve_memory: Callable[[int], None] = lambda byte_count: None,
+    ) -> None:
+        """`reserve_memory` is called before the cell map is allocated."""
         self.grid = grid = create_sector_grid(plan)
         self.flags = np.zeros(grid.sector_count + 1, np.uint32)
         """The last element stands for the sectors of a page that lie outside the grid."""
@@ -122,7 +132,7 @@ class SectorTable:
         self._page_sectors = sectors.swapaxes(1, 2).reshape(-1, _PAGE_SIDE**2)
         self._shared_versions = _compute_versions(self.flags[self._page_sectors])
         """Per page, the version that the peers are believed to have."""
-        self._charge = charge
+        self._charge, self._reserve_memory = charge, reserve_memory
 
     @property
     def nbytes(self) -> int:
@@ -160,6 +170,7 @@ class SectorTable:
     def start_cells(self) -> CellMap | None:
         """Return `cells`, which is created now unless the box is too large."""
         if self.cells is None and self.may_have_cells:
+            self._reserve_memory(estimate_cell_bytes(self._plan))
             self.cells = CellMap(self._plan, self._charge)
         return self.cells
 

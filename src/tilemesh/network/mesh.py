@@ -187,7 +187,7 @@ class Mesh:
 
     def request_beacon(self, now: float) -> None:
         """Have this relay or tablet send one at the next `poll`, whatever their usual rate."""
-        self._advertiser.deadline = now
+        self._advertiser.request_beacon(now)
 
     @property
     def max_announcement_bytes(self) -> int:

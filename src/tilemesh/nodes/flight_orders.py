@@ -2,6 +2,9 @@
 
 The beacons take it to every node, and any node that has it repeats it, so it needs no tablet once
 it is out. The register is its copy on disk, for a restart of all nodes.
+
+A drone takes off only once that value is confirmed, which a restart undoes. A tablet confirms it,
+as does a drone that has run since its sortie's launch, and each node that has been told so.
 """
 
 from typing import Final
@@ -15,7 +18,7 @@ ORDER_KEY: Final = Namespace.FLIGHT_ORDER.create_key()
 
 
 def read_order(mesh: Mesh, plan: MissionPlan) -> IssuedOrder:
-    """Return the latest order for this node's sortie that has arrived."""
+    """Return the latest order that has arrived. Drones that join `plan` share its orders."""
     return decode_order(mesh.get_shared_value()).select_sortie(plan.sortie.launch_s)
 
 

@@ -76,6 +76,8 @@ class NodeContext:
         self.placement = plan_shards(plan)
         self.model = SceneModel(plan.merge_rule, platform.charge_operations)
         self.mesh = BatchingMesh(node_id, plan, platform, now, _BATCH_CODEC)
+        self.is_order_confirmed = platform.is_launch_boot and now <= plan.sortie.launch_s
+        """The mesh's shared value lacks no order from before this boot; see `flight_orders`."""
         self.reporter = PositionReporter(self, now)
         self.observed_s = -math.inf
         """When the last frame came that had readings and a trusted pose."""

@@ -31,6 +31,8 @@ _MAX_VERIFYING_SHARE: Final = 0.85
 """The same while the operator waits for a route."""
 _SURVEY_S: Final = 15.0
 _RETRY_DELAY_S: Final = 90.0
+_MAX_OPTIONAL_SCOUT_COUNT: Final = 3
+"""An optional task is dropped once this many have failed at it."""
 
 
 class PriorityRegion(Message, frozen=True, tag=30):
@@ -44,6 +46,8 @@ class PriorityRegion(Message, frozen=True, tag=30):
     """Whether the operator asked for it."""
     verifies_floor: bool = False
     """The task is to verify the floor in the box, and not to map it again."""
+    is_optional: bool = False
+    """The task is not worth a scout: it keeps the battery for its flight home."""
 
     def list_tiles(self, grid: TileGrid) -> list[int]:
         corners = zip(*map(grid.get_tile_index, (self.first_tile, self.last_tile)), strict=True)
@@ -116,12 +120,13 @@ class RegionDispatcher:
         tiles: Collection[int],
         is_marked: bool = False,
         verifies_floor: bool = False,
+        is_optional: bool = False,
     ) -> None:
         """A tile takes far longer to verify than to map, so each gets a scout of its own."""
         max_tile_count = 1 if verifies_floor else _MAX_TASK_TILES
         for box in _divide_tiles(self._plan.grid, list(tiles), max_tile_count):
             corners, task_id = (box.first_tile, box.last_tile), next(self._task_ids)
-            region = PriorityRegion(*corners, task_id, is_marked, verifies_floor)
+            region = PriorityRegion(*corners, task_id, is_marked, verifies_floor, is_optional)
             self._tasks[region.task_id], self._repeat_s = _Task(region), now
 
     def handle_status(self, now: float, scout: int, status: TaskStatus) -> None:
@@ -137,9 +142,10 @@ class RegionDispatcher:
         if now < self._repeat_s or not (self._tasks or self._marked_region):
             return
         self._repeat_s, scouts = now + _REPEAT_INTERVAL_S, dict(list_scouts())
+        scout_count = len(scouts)
         is_verifying = any(task.region.verifies_floor for task in self._tasks.values())
         free_count = math.ceil(
-            (_MAX_VERIFYING_SHARE if is_verifying else _MAX_BUSY_SHARE) * len(scouts)
+            (_MAX_VERIFYING_SHARE if is_verifying else _MAX_BUSY_SHARE) * scout_count
         )
         for is_marked in (True, False):  # The operator's tasks can take the scouts of the others.
             tasks = [task for task in self._tasks.values() if task.region.is_marked == is_marked]
@@ -147,13 +153,16 @@ class RegionDispatcher:
                 if task.scout in scouts and scouts[task.scout].is_observing:
                     task.progress_s = now
             for task in sorted(tasks, key=lambda task: self._release_scout(now, task)):
-                if task.scout is None and free_count > 0:
+                if task.scout is None and free_count > 0 and not _has_failed(task, scout_count):
                     task.scout = next(self._rank_scouts(now, task, scouts), None)
                     task.timeout_s, task.progress_s = now + _REPLY_TIMEOUT_S, now
                 if task.scout is not None:
                     scouts.pop(task.scout, None)
                     free_count -= 1
                     self._send(now, task.scout, task.region)
+        for task_id, task in list(self._tasks.items()):
+            if task.scout is None and _has_failed(task, scout_count):
+                del self._tasks[task_id]
         if region := self._marked_region:
             for scout in itertools.islice(
                 self._rank_scouts(now, _Task(region), scouts), _WRITER_COUNT
@@ -183,6 +192,11 @@ class RegionDispatcher:
         if task.region.task_id:
             candidates = [n for n in candidates if scouts[n].remaining_s >= MIN_TASK_FLIGHT_S]
         return iter(sorted(candidates, key=get_rank))
+
+
+def _has_failed(task: _Task, scout_count: int) -> bool:
+    max_count = min(_MAX_OPTIONAL_SCOUT_COUNT, max(scout_count, 1))
+    return task.region.is_optional and len(task.retry_times_s) >= max_count
 
 
 def enclose_tiles(grid: TileGrid, tiles: Collection[int]) -> PriorityRegion:

@@ -159,7 +159,11 @@ class Platform(Protocol):
 
     @property
     def is_launch_boot(self) -> bool:
-        """Whether this boot of a tablet started the launch, so that it has no predecessor."""
+        """Whether this boot has no predecessor in its launch.
+
+        That holds for a tablet that has started the launch, and for a simulated drone until its
+        own launch time. A real drone cannot tell.
+        """
 
     @property
     def follows_unmeasured_outage(self) -> bool:

@@ -46,7 +46,8 @@ class NodeHost(NodeLoop):
             name, seed, disk, plan.get_start_position(node_id), operation_time_s, plan.mission_id
         )
         platform.now, platform.waited_s = now, waited_s
-        platform.is_launch_boot = not self._has_limits and now == 0  # It awaited the launch.
+        launch_s = plan.get_launch_time_s(node_id) if self._has_limits else 0.0
+        platform.is_launch_boot = now <= launch_s
         self._drone, devices, self._collision_s = None, None, math.inf
         if self._has_limits:
             self._drone = resume_drone(mission, node_id, now, are_records_durable, publish_leg)

@@ -11,8 +11,8 @@ from testbed.viewer.freshness import read_status, restart_out_of_range, send_req
 from testbed.viewer.markers import MarkerSwarm
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.runtime.disk import copy_database
+from tilemesh.viewer.annotation_thread import start_annotation_thread
 from tilemesh.viewer.exports import export_map
-from tilemesh.viewer.marker_exchange import start_marker_exchange
 
 ROUTE_QUERY = "route?floor=0&x=4&y=4"
 
@@ -83,7 +83,7 @@ def test_tablet_without_a_page_stores_the_fetched_markers(tmp_path):
         swarm.wait_for_copies()
         (marker,) = swarm.store.read_markers()
         swarm.replace_tablet_disk()
-        stop_exchange = start_marker_exchange(swarm.get_node(TABLET_ID), swarm.path.parent, float)
+        stop_exchange = start_annotation_thread(swarm.get_node(TABLET_ID), swarm.path.parent, float)
         swarm.run_for(20)
         stop_exchange(True)
         assert swarm.store.read_markers() == [marker]

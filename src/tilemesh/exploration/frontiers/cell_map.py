@@ -73,10 +73,15 @@ def get_cell_shape(plan: MissionPlan) -> Index:
     return width, depth, height
 
 
+def estimate_cell_bytes(plan: MissionPlan) -> int:
+    """Return the size of the flags and of a search's costs."""
+    return (1 + COST_BYTES) * math.prod(get_cell_shape(plan))
+
+
 def has_memory_for_cells(plan: MissionPlan) -> bool:
     cell_count = math.prod(get_cell_shape(plan))
     max_bytes = _MAX_MEMORY_SHARE * plan.memory_bytes
-    return cell_count <= _MAX_CELL_COUNT and (1 + COST_BYTES) * cell_count <= max_bytes
+    return cell_count <= _MAX_CELL_COUNT and estimate_cell_bytes(plan) <= max_bytes
 
 
 class CellMap:

@@ -1,7 +1,7 @@
 """Puts the operator's order and the end of the sortie above whatever else a drone would do.
 
 The map comes before the drone: a scout keeps the battery for its flight home only once the map has
-stopped growing, and spends it on a task or on a large unseen area.
+stopped growing, and spends it on a large unseen area or on a task that is not optional.
 """
 
 import math
@@ -38,9 +38,11 @@ class HomingNavigator(Navigator):
     """Whether a tablet has ever found that the map has stopped growing."""
     has_sortie_ended = False
     """The drone has left for home by its own clock, and stays there."""
-    _is_on_reserve = False
-    grounded_until = -math.inf
-    """A drone that has restarted on the ground listens for an order until then."""
+    is_task_optional = False
+    is_on_reserve = False
+    """A scout has only the battery for its flight home left, and keeps it."""
+    knows_order = True
+    """False after a restart, until `order` is confirmed. The drone does not take off meanwhile."""
     _route: HomeRoute | None = None
     """Exists from the departure for home on."""
     _departure: RelayDeparture | None = None
@@ -61,12 +63,13 @@ class HomingNavigator(Navigator):
 
     @property
     def needs_floor(self) -> bool:
-        return self.accepts_tasks and not self._is_on_reserve and super().needs_floor
+        return self.accepts_tasks and not self.is_on_reserve and super().needs_floor
 
     def get_activity(self) -> str:
         if self.is_returning:
             return "returning" if self.is_flying else "home"
-        return "grounded" if self.order is FlightOrder.LAND else super().get_activity()
+        is_grounded = self.order is FlightOrder.LAND or not (self.knows_order or self.is_flying)
+        return "grounded" if is_grounded else super().get_activity()
 
     def handle_frame(self, now: float, frame: SensorFrame) -> Command | None:
         position = tuple(frame.position.tolist())
@@ -78,6 +81,8 @@ class HomingNavigator(Navigator):
         self, now: float, position: Vector, state: FlightState, links: Links, is_memory_low: bool
     ) -> Command | None:
         self._check_limits(now, position, state)
+        if not (self.knows_order or self.is_flying):
+            return None
         is_due = self.order is FlightOrder.RETURN and self._check_departure(now, position, links)
         if is_due or (self.has_sortie_ended and self.order is not FlightOrder.LAND):
             self._route = self._route or HomeRoute(self._plan, self._trail, self._charge, now)
@@ -88,8 +93,6 @@ class HomingNavigator(Navigator):
         if self.order is not FlightOrder.NONE:
             self._interrupt_work()
             return self._land(position) if self.is_flying else None
-        if now < self.grounded_until:
-            return None
         self._is_take_off_due |= self.is_relay and self._is_displaced
         self._is_displaced = False
         return super().update(now, position, state, links, is_memory_low)
@@ -99,14 +102,14 @@ class HomingNavigator(Navigator):
         if self.has_sortie_ended or (state.remaining_s, self.closing_at) == (math.inf, math.inf):
             return
         is_needed = not self.has_had_permit
-        if survey and not self.is_relay:
+        if survey and not (self.is_relay or (self.has_task and self.is_task_optional)):
             is_needed |= self.has_task or survey.has_major_work
         self._charge(len(self._table.flags))
         return_s = 0.0 if is_needed else estimate_return_s(plan, position, self._table)
         # A scout that can no longer get home has nothing to keep its battery for.
         can_return = state.remaining_s > self._estimate_flight_s(position)
-        is_on_reserve = self._is_on_reserve or state.remaining_s < return_s
-        self._is_on_reserve = bool(is_on_reserve and can_return and not is_needed)
+        is_on_reserve = self.is_on_reserve or state.remaining_s < return_s
+        self.is_on_reserve = bool(is_on_reserve and can_return and not is_needed)
         self.has_sortie_ended = now >= compute_departure_time(
             plan, self.closing_at, position, return_s, is_relay=self.is_relay
         )
@@ -115,7 +118,7 @@ class HomingNavigator(Navigator):
         return float(estimate_flight_s(self._plan, position, self._plan.entrance))
 
     def _poll_work(self, now: float) -> bool:
-        return super()._poll_work(now) and not self._is_on_reserve
+        return super()._poll_work(now) and not self.is_on_reserve
 
     def _check_departure(self, now: float, position: Vector, links: Links) -> bool:
         """A relay in flight is no one's fixed link, so it leaves with the scouts."""

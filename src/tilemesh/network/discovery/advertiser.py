@@ -84,7 +84,7 @@ class Advertiser:
         self._priority_count = 0
         self._early_credit = float(_EARLY_BURST_COUNT)
         self._synchronized_at = now
-        self._sent_at = -math.inf
+        self._sent_at, self._is_urgent = -math.inf, False
         space = _ANNOUNCEMENT_FRACTION * (context.frame_bytes - beacons.BEACON_OVERHEAD_BYTES)
         announcement_bytes = beacons.ANNOUNCEMENT_OVERHEAD_BYTES + beacons.MAX_ANNOUNCEMENT_BYTES
         self._max_announcement_count = max(1, int(space / announcement_bytes))
@@ -116,8 +116,12 @@ class Advertiser:
         self._neighbours.position = self._position
         self._neighbours.is_landed = self.is_landed and context.is_router(context.node_id)
 
+    def request_beacon(self, now: float) -> None:
+        self.deadline, self._is_urgent = now, True
+
     def poll(self, now: float) -> None:
-        if len(self._context.broadcasts) > _MAX_WAITING_COUNT:
+        is_urgent, self._is_urgent = self._is_urgent, False
+        if len(self._context.broadcasts) > _MAX_WAITING_COUNT and not is_urgent:
             self.deadline = now + self._neighbours.compute_beacon_interval()
         elif self._context.is_router(self._context.node_id) or self._withdrawal_beacon_count > 0:
             self._send_beacon(now)

@@ -72,6 +72,10 @@ class MapGaps:
         """Return the tiles to explore again now. `has_contact(tile)`: its shard answers."""
         return self._pop_changed_tiles(now) + self._pop_gap_tiles(now, has_contact)
 
+    def has_changed(self, now: float, tile: int) -> bool:
+        """Return whether `tile` has recently been due for a change, and not only for a gap."""
+        return bool(now < self._change_due_s[self._grid.get_tile_index(tile)])
+
     def _pop_changed_tiles(self, now: float) -> list[int]:
         """Return disputed tiles, those around a removed surface, and those below that."""
         if now < self._change_check_s:

@@ -54,7 +54,16 @@ class FloorAssignment(Message, frozen=True, tag=114):
     """Empty if the map has no floor left to verify."""
 
 
-PeerMessage = Gossip | CellGossip | Passages | Swath
+class OrderQuery(Message, frozen=True, tag=115):
+    """Only a node whose order is confirmed answers."""
+
+
+class OrderReply(Message, frozen=True, tag=116):
+    code: Unsigned
+    """Of the `IssuedOrder` in force, or 0."""
+
+
+PeerMessage = Gossip | CellGossip | Passages | Swath | OrderQuery | OrderReply
 """Those that only `Navigation` handles."""
 NAVIGATION_MESSAGE_TYPES: Final = (
     Gossip,
@@ -63,4 +72,6 @@ NAVIGATION_MESSAGE_TYPES: Final = (
     Swath,
     FloorRequest,
     FloorAssignment,
+    OrderQuery,
+    OrderReply,
 )

@@ -1,7 +1,7 @@
 """Steers one node, takes the tablet's tasks, and gossips with its neighbours."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, Final
 
 import numpy as np
@@ -22,7 +22,16 @@ from tilemesh.nodes.flight_orders import read_order
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.navigation.cell_gossip import CellGossiper
 from tilemesh.nodes.navigation.gossip import Gossiper
-from tilemesh.nodes.navigation.messages import CellGossip, Gossip, Passages, PeerMessage, Swath
+from tilemesh.nodes.navigation.messages import (
+    CellGossip,
+    Gossip,
+    OrderQuery,
+    OrderReply,
+    Passages,
+    PeerMessage,
+    Swath,
+)
+from tilemesh.nodes.navigation.order_exchange import OrderExchange
 from tilemesh.nodes.navigation.passage_exchange import PassageExchange
 from tilemesh.nodes.navigation.swath_exchange import SwathExchange
 from tilemesh.nodes.priority_region import MIN_TASK_FLIGHT_S, PriorityRegion, TaskState, TaskStatus
@@ -31,8 +40,10 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.archive.deadline import compute_closing_time
 
 _TICK_S: Final = 1.0
+_MAX_UNCHECKED_GROWTH_BYTES: Final = 10_000
+"""The roles' margins hold this until their next check of the memory."""
 _ORDER_TIMEOUT_S: Final = 8.0
-"""Four beacons of each relay, of which two would carry the operator's order."""
+"""How long a drone at its launch asks for an order that may precede it."""
 
 
 def estimate_flight_bytes(plan: MissionPlan) -> int:
@@ -48,22 +59,31 @@ def estimate_flight_bytes(plan: MissionPlan) -> int:
 class Navigation:
     """Exists on every node of an exploring mission. The tablet only gossips."""
 
-    def __init__(self, context: NodeContext, verification: VerificationStore | None = None) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        verification: VerificationStore | None = None,
+        make_room: Callable[[float], None] = lambda now: None,
+    ) -> None:
+        """`make_room` has the node free memory, once `nbytes` includes a coming allocation."""
         self._context, self._verification = context, verification
+        self._make_room, self._now = make_room, 0.0
         node_id, plan, platform = context.node_id, context.team_plan, context.platform
         self._node_id, self._plan, self._platform = node_id, plan, platform
         self._mesh, self._send_message = context.mesh, context.send_message
         self._reporter, self._mesh_plan = context.reporter, context.plan
         self._has_joined = plan is not context.plan
         """The relays' tables are of their own sortie's flights, so it exchanges none with them."""
-        self.table = SectorTable(plan, platform.charge_operations)
+        self.table = SectorTable(plan, platform.charge_operations, self._reserve_memory)
         self.navigator: HomingNavigator | None = None
         self._is_relay = plan.get_role(node_id) != "scout"
         self._gossiper, self._tick_s = Gossiper(context, self.table), 0.0
         self._cell_gossiper = CellGossiper(context, self.table)
         self._passage_exchange = PassageExchange(context, self.table)
         self._swath_exchange = SwathExchange(context, self.table)
+        self._order_exchange = OrderExchange(context)
         self._has_awaited_launch = False
+        self._order_timeout_at = math.inf
         self._task: PriorityRegion | None = None
         self.deadline_s = 0.0
         """Frames and radio traffic usually cause the tick before this."""
@@ -85,6 +105,7 @@ class Navigation:
         return {"activity": navigator.get_activity(), "goal": navigator.goal}
 
     def handle_sensor_frame(self, now: float, frame: SensorFrame) -> None:
+        self._now = now
         if navigator := self._start_navigator(now):
             if localizer := self._platform.localizer:
                 position = tuple(frame.position.tolist())
@@ -96,12 +117,15 @@ class Navigation:
     def handle_message(
         self, now: float, source: int, message: PeerMessage | PriorityRegion
     ) -> None:
+        self._now = now
         if isinstance(message, CellGossip | Gossip | Swath) and not self._is_teammate(source):
             return
         if isinstance(message, CellGossip):
             self._cell_gossiper.handle_gossip(now, source, message)
         elif isinstance(message, Gossip):
             self._gossiper.handle_gossip(now, source, message)
+        elif isinstance(message, OrderQuery | OrderReply):
+            self._order_exchange.handle_message(now, source, message)
         elif isinstance(message, Passages):
             if not self._has_landed:
                 self._passage_exchange.handle_passages(now, message)
@@ -125,12 +149,15 @@ class Navigation:
             return TaskState.FINISHED
         if navigator is None or not navigator.accepts_tasks or region.last_tile >= grid.tile_count:
             return TaskState.DECLINED
+        is_busy &= region.is_optional or not navigator.is_task_optional
         if task != region and (is_busy or navigator.has_tour) and not region.is_marked:
+            return TaskState.DECLINED
+        if region.is_optional and navigator.is_on_reserve:
             return TaskState.DECLINED
         if self._platform.get_flight_state().remaining_s < MIN_TASK_FLIGHT_S:
             return TaskState.DECLINED
         if task != region:
-            self._task = region
+            self._task, navigator.is_task_optional = region, region.is_optional
             sectors = self._list_sectors(region.first_tile, region.last_tile)
             navigator.start_region(sectors, region.verifies_floor)
         return TaskState.ACTIVE
@@ -146,15 +173,20 @@ class Navigation:
         return self.table.grid.list_sectors(low, np.add(high, grid.tile_size_m))
 
     def poll(self, now: float, is_memory_low: bool) -> None:
+        self._order_exchange.poll(now)
         order = read_order(self._mesh, self._mesh_plan).order
         if now < self._tick_s and (self.navigator is None or order is self.navigator.order):
             return
+        self._now = now
         self._tick_s, self.deadline_s = now + 0.9 * _TICK_S, now + 1.5 * _TICK_S
         mesh, platform = self._mesh, self._platform
         state = platform.get_flight_state()
         if navigator := self._start_navigator(now):
             links = self._read_links()
             position, navigator.order = platform.get_position(), order
+            navigator.knows_order = (
+                self._context.is_order_confirmed or now >= self._order_timeout_at
+            )
             navigator.has_had_permit = navigator.has_had_permit or has_permit(self._context)
             navigator.scout_positions = self._reporter.locate_mobile_scouts() if order else ()
             self._execute_command(navigator.update(now, position, state, links, is_memory_low))
@@ -164,7 +196,7 @@ class Navigation:
                 self.table.passages.clear()
             if navigator.is_sweeping:
                 self._swath_exchange.poll(now)
-            self.nbytes = self._count_bytes()
+            self._reserve_memory(0)
             mesh.set_search_blocked(navigator.is_search_blocked)
             if navigator.is_relay != self._is_relay:
                 self._is_relay = navigator.is_relay
@@ -185,6 +217,12 @@ class Navigation:
         attached_count = self._reporter.count_attached_scouts()
         has_all_replicas = routed_count == replica_count
         return Links(neighbours, mesh.get_uplink(), attached_count, has_majority, has_all_replicas)
+
+    def _reserve_memory(self, byte_count: int) -> None:
+        """Count what is in use and `byte_count` more, and make room for any growth."""
+        previous_bytes, self.nbytes = self.nbytes, self._count_bytes() + byte_count
+        if self.nbytes > previous_bytes + _MAX_UNCHECKED_GROWTH_BYTES:
+            self._make_room(self._now)
 
     def _count_bytes(self) -> int:
         """A replica on the ground leaves the memory of its voxel map to its caches."""
@@ -218,13 +256,8 @@ class Navigation:
                 joined, _ = self._mesh_plan.locate_node(self._node_id)
                 last_plan = self._plan if joined and joined.replica_count else self._mesh_plan
                 self.navigator.closing_at = compute_closing_time(last_plan)
-                is_restart = now > self._plan.get_launch_time_s(self._node_id) + _ORDER_TIMEOUT_S
-                if (
-                    state.phase is FlightPhase.LANDED
-                    and is_restart
-                    and not self._has_awaited_launch
-                ):
-                    self.navigator.grounded_until = now + _ORDER_TIMEOUT_S
+                if platform.is_launch_boot:
+                    self._order_timeout_at = now + _ORDER_TIMEOUT_S
         return self.navigator
 
     def _execute_command(self, command: Command | None) -> None:

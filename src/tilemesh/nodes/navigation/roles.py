@@ -34,7 +34,7 @@ class _NavigationMixin(MeshNode):
 
     @cached_property
     def _navigation(self) -> Navigation:
-        return Navigation(self._context)
+        return Navigation(self._context, None, self._make_room)
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         is_region = isinstance(message, PriorityRegion) and message.is_marked
@@ -63,6 +63,9 @@ class _NavigationMixin(MeshNode):
     def _is_memory_low(self, now: float) -> bool:
         return False
 
+    def _make_room(self, now: float) -> None:
+        """Free what exceeds the memory limit, which a tablet does not have."""
+
 
 class _DroneMixin(_NavigationMixin):
     """Adds the briefing. A replica needs a verified pose too, since it finds the passages."""
@@ -82,7 +85,7 @@ class _DroneMixin(_NavigationMixin):
 class ExploringScout(_DroneMixin, Scout):
     @cached_property
     def _navigation(self) -> Navigation:
-        return Navigation(self._context, self._verification.store)
+        return Navigation(self._context, self._verification.store, self._make_room)
 
     @cached_property
     def _floor_client(self) -> FloorClient:
@@ -117,11 +120,17 @@ class ExploringScout(_DroneMixin, Scout):
     def _is_memory_low(self, now: float) -> bool:
         return self._schedule.is_memory_low(now)
 
+    def _make_room(self, now: float) -> None:
+        self._enforce_memory_limit(now)
+
 
 class ExploringReplica(_DroneMixin, Replica):
     def _awaits_first_frame(self) -> bool:
         navigator = self._navigation.navigator
         return bool(navigator and navigator.is_flying and not self._context.platform.localizer)
+
+    def _make_room(self, now: float) -> None:
+        self._enforce_memory_limit()
 
 
 class ExploringTablet(_NavigationMixin, Tablet):
@@ -156,8 +165,9 @@ class ExploringTablet(_NavigationMixin, Tablet):
     def _add_survey_tasks(self, now: float, unseen_tiles: list[int]) -> None:
         tiles = self._gaps.pop_due_tiles(now, partial(self._has_shard_contact, now))
         tiles = [t for t in dict.fromkeys(tiles + unseen_tiles) if self._resurvey.is_in_region[t]]
-        if tiles:
-            self._regions.add_tasks(now, tiles)
+        urgent_tiles = {t for t in tiles if self._gaps.has_changed(now, t)}.union(unseen_tiles)
+        self._regions.add_tasks(now, [t for t in tiles if t in urgent_tiles])
+        self._regions.add_tasks(now, [t for t in tiles if t not in urgent_tiles], is_optional=True)
         if now >= self._probe_s and not self._regions.has_tasks:
             self._probe_s = now + _PROBE_INTERVAL_S
             self._regions.add_tasks(now, self._list_probe_tiles(now)[:1])

@@ -9,6 +9,7 @@ from typing import Any, Final
 
 import msgspec
 
+from tilemesh.protocol.flight_order import decode_order
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.replication.context import ReplicaContext
@@ -24,7 +25,7 @@ from tilemesh.replication.registers.messages import (
     RegisterRequest,
     take_page,
 )
-from tilemesh.replication.registers.writes import Registers, Write
+from tilemesh.replication.registers.writes import Namespace, Registers, Write
 from tilemesh.replication.storage.records import CorruptRecordError, Item
 from tilemesh.replication.storage.store import REGISTERS
 
@@ -52,6 +53,7 @@ class Holder:
         self._nonce = self._incarnation = context.nonce
         # A later sortie launches at a planned time, before which no write is saved.
         self._is_verified = plan.sortie.number > 0 and now <= plan.sortie.start_s
+        self._is_order_due = plan.navigation.mode == "explore" and now > plan.sortie.launch_s
         self._announcement_times = dict.fromkeys(plan.tablet_ids, now + POLL_INTERVAL_S)
 
     def handle_request(
@@ -65,6 +67,8 @@ class Holder:
     def run_timer(self, now: float) -> None:
         """Call this at least every second. Every tablet knows the initial configuration."""
         self._check_incarnation()
+        if self._is_order_due:
+            self._publish_order()
         for tablet_id, due_at in self._announcement_times.items():
             if now >= due_at:
                 self._announcement_times[tablet_id] = now + POLL_INTERVAL_S
@@ -72,6 +76,15 @@ class Holder:
                 is_member = any(self._context.node_id in c.members for c in configurations)
                 if is_member and configurations != self._initial_configurations:
                     self._send_message(tablet_id, HolderAnnouncement(configurations))
+
+    def _publish_order(self) -> None:
+        """After a restart of all nodes, the operator's order thus need not wait for a tablet."""
+        context, key = self._context, Namespace.FLIGHT_ORDER.create_key()
+        for sequence in self._read_record(_Slot.SEQUENCES, key, list[int]) or ():
+            if (write := self._read_record(_Slot.WRITES, sequence, Write)) and write.key == key:
+                order = decode_order(write.value).select_sortie(context.plan.sortie.launch_s)
+                context.mesh.raise_shared_value(order.encode())
+        self._is_order_due = False
 
     def _send_message(self, tablet_id: int, message: Message) -> None:
         self._context.send_message(

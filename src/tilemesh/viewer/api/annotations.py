@@ -112,16 +112,10 @@ class Region(ApiModel):
     corners: tuple[tuple[Coordinate, Coordinate], tuple[Coordinate, Coordinate]]
 
 
-class _Confirmation:
+class Confirmation:
     """Waits on the event loop, so that pending writes occupy no worker thread."""
 
-    def __init__(
-        self,
-        response: Response,
-        timeout_s: Annotated[
-            float, Query(ge=0, le=60, description="How long to wait for a quorum, before 202.")
-        ] = 5.0,
-    ) -> None:
+    def __init__(self, response: Response, timeout_s: float) -> None:
         self._response, self._timeout_s = response, timeout_s
 
     async def wait_for_quorum(self, is_saved: Callable[[], bool]) -> None:
@@ -172,7 +166,17 @@ async def _await_marker(
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-ConfirmationDependency = Annotated[_Confirmation, Depends()]
+async def _create_confirmation(
+    response: Response,
+    timeout_s: Annotated[
+        float, Query(ge=0, le=60, description="How long to wait for a quorum, before 202.")
+    ] = 5.0,
+) -> Confirmation:
+    """As a class, the dependency would wait for a worker thread."""
+    return Confirmation(response, timeout_s)
+
+
+ConfirmationDependency = Annotated[Confirmation, Depends(_create_confirmation)]
 CHECK_COMPLETENESS: Final = Depends(_check_completeness)
 """Every answer that depends on the operators' writes has the header `PARTIAL_HEADER`."""
 _CheckedMarkerId = Annotated[int, Depends(_await_marker)]
