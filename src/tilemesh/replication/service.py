@@ -117,7 +117,8 @@ class ReplicationService:
     def handle_message(self, now: float, source: int, message: Message) -> None:
         """The driver calls `poll` afterwards, which sends the replies."""
         if not self._is_open:
-            if isinstance(message, Heartbeat):  # The answer promises nothing, so it needs no sync.
+            if isinstance(message, Append | Heartbeat | Probe | VoteRequest):
+                # The answer promises nothing, so it needs no sync.
                 payload = encode_message(DiskFailure(message.group, message.term))
                 self._context.mesh.send(now, source, payload, TrafficClass.CONTROL)
             return
@@ -362,7 +363,7 @@ class ReplicationService:
         if not is_valid_peer_message(self._context, source, message):
             self._context.counters["invalid_messages"] += 1
             return
-        self._context.detector.record_message(now, source)
+        self._context.detector.record_message(now, source, isinstance(message, DiskFailure))
         self._context.can_store = self._can_store(now)
         if isinstance(message, Append) and not self._context.can_store:
             message = replace(message, entries=())
@@ -434,17 +435,20 @@ class ReplicationService:
         return self._shards[shard_id]
 
     def _hand_over_shards(self, now: float) -> None:
-        """The followers still hear this radio. The message needs no sync: it promises nothing."""
+        """The peers still hear this radio. The messages need no sync: they promise nothing."""
         for shard_id, shard in self._shards.items():
             successors = set(shard.log.configuration.in_sync) - {self._context.node_id}
             if shard.group.leader and successors:
                 payload = encode_message(TransferLeadership(shard_id, shard.log.term))
                 self._context.mesh.send(now, min(successors), payload, TrafficClass.CONTROL)
+            elif follower := shard.group.follower:
+                payload = encode_message(DiskFailure(shard_id, shard.log.term))
+                self._context.mesh.send(now, follower.leader, payload, TrafficClass.CONTROL)
 
     def _handle_disk_error(self, now: float, error: Exception) -> None:
         context = self._context
         context.counters["disk_errors"] += 1
-        self._is_open, self._open_steps = False, None
+        was_open, self._is_open, self._open_steps = self._is_open, False, None
         self._hand_over_shards(now)
         self._shards, self._touched_shards, self._changed_tiles = {}, {}, set()
         self._tiles = TileStore(context.plan, self._platform, self._model)
@@ -453,6 +457,7 @@ class ReplicationService:
         if isinstance(error, DivergedLogError):
             self._diverged_shard = error.group
             context.counters["diverged_logs"] += 1
-        if isinstance(error, sqlite3.OperationalError):
+        # A disk that opens after failed attempts has changed, so they add no delay.
+        if was_open and isinstance(error, sqlite3.OperationalError):
             self._write_failure_s = now
         self._tick_s = self._deadline_s = now + _REOPEN_DELAY_S

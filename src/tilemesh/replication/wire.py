@@ -133,9 +133,9 @@ class GapReply(GroupMessage, frozen=True, tag=71):
 
 
 class DiskFailure(GroupMessage, frozen=True, tag=72):
-    """Answers a heartbeat, since an idle leader takes any frame of the sender for a sign of life.
+    """Answers a peer's request while the disk is closed, since any frame is a sign of life.
 
-    The leader then asks for a reply, and replaces the sender unless its disk works again.
+    The peer then suspects the sender as if it had crashed, unless its disk works again.
     """
 
 

@@ -26,6 +26,7 @@ from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
 from tilemesh.replication.validation import is_valid_peer_message
+from tilemesh.replication.wire import DiskFailure
 
 
 class WitnessRecord(msgspec.Struct, array_like=True):
@@ -109,7 +110,9 @@ class WitnessService:
         is_valid = is_valid_peer_message(context, source, message)
         if not (self._is_open and is_valid and source in context.plan.replica_ids):
             return
-        context.detector.record_message(now, source)
+        context.detector.record_message(now, source, isinstance(message, DiskFailure))
+        if isinstance(message, DiskFailure):
+            return
         with self._restart_on_error():
             with suppress(DivergedLogError):
                 group = group or self._open_group(now, message.group)

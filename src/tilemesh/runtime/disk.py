@@ -31,6 +31,16 @@ _MAX_CHECKPOINT_PAGES: Final = 1000
 _logger = logging.getLogger(__name__)
 
 
+@contextmanager
+def convert_os_error() -> Iterator[None]:
+    """Nodes expect only `sqlite3.Error` from their disk."""
+    try:
+        yield
+    except OSError as error:
+        code = sqlite3.SQLITE_FULL if error.errno == errno.ENOSPC else sqlite3.SQLITE_IOERR
+        raise create_error(code, str(error)) from error
+
+
 class SqliteDisk:
     def __init__(
         self,
@@ -48,7 +58,7 @@ class SqliteDisk:
         self._check_file = check_file
         self._request_path = get_recovery_request_path(path)
         self._database: sqlite3.Connection | None = None
-        self._quarantined_bytes = 0
+        self._quarantined_bytes = self._size_bytes = 0
         self.redo_file = FlashFile(get_redo_path(path), use_fsync, self._resize_redo_file)
         self._shared_page_count: int | None = None
         """The limit of the database and the redo log together."""
@@ -80,11 +90,12 @@ class SqliteDisk:
         self._database = None
         quarantine_database(self._path, self._use_fsync)
 
+    @convert_os_error()
     def open_quarantined(self, first_page: bytes) -> sqlite3.Connection | None:
         paths = list(takewhile(Path.exists, _iterate_quarantine_paths(self._path)))
         if not paths:
             return None
-        with _convert_os_error(), paths[-1].open("r+b") as file:
+        with paths[-1].open("r+b") as file:
             file.write(first_page)
         return connect_read_only(paths[-1].absolute())
 
@@ -97,7 +108,7 @@ class SqliteDisk:
         return self._quarantined_bytes
 
     def delete_quarantined(self) -> None:
-        with _convert_os_error():
+        with convert_os_error():
             for path in self._list_quarantined():
                 path.unlink()
                 _logger.warning("%s is deleted for its flash. The redo log replaces it.", path)
@@ -106,6 +117,7 @@ class SqliteDisk:
     def _list_quarantined(self) -> list[Path]:
         return list(self._path.parent.glob(f"{self._path.name}*.damaged*"))
 
+    @convert_os_error()
     def _open_database(self) -> sqlite3.Connection:
         self._check_file()
         database = sqlite3.connect(self._path, timeout=0, factory=RedoConnection)
@@ -124,7 +136,7 @@ class SqliteDisk:
 
     def _has_read_only_header(self) -> bool:
         """Call it only while the database is closed, since closing a file releases its locks."""
-        with _convert_os_error(), self._path.open("rb") as file:
+        with convert_os_error(), self._path.open("rb") as file:
             return file.read(_WRITE_VERSION_OFFSET + 1)[_WRITE_VERSION_OFFSET:] > b"\2"
 
     def _configure_database(self, database: sqlite3.Connection) -> None:
@@ -137,6 +149,7 @@ class SqliteDisk:
         self._limit_size(database)
         execute("BEGIN")
 
+    @convert_os_error()
     def _limit_size(self, database: sqlite3.Connection) -> None:
         self._quarantined_bytes = sum(path.stat().st_size for path in self._list_quarantined())
         execute = database.execute
@@ -191,14 +204,14 @@ class SqliteDisk:
         """By suffix. SQLite goes on writing to files that no longer have a name."""
         inodes = {}
         for suffix in ("", "-wal"):
-            with _convert_os_error(), suppress(FileNotFoundError):
+            with convert_os_error(), suppress(FileNotFoundError):
                 inodes[suffix] = Path(f"{self._path}{suffix}").stat().st_ino
         return inodes
 
     def _restore_files(self) -> None:
         """Store the open database under its name again, since it may be the last copy."""
         path, copy_path = self._path, Path(f"{self._path}.restored")
-        with _convert_os_error():
+        with convert_os_error():
             path.parent.mkdir(parents=True, exist_ok=True)
             with closing(sqlite3.connect(copy_path)) as copy:
                 self.database.backup(copy)
@@ -220,9 +233,12 @@ class SqliteDisk:
             close_database(self._database, self._path)
 
     def measure_size(self) -> int:
+        """Return the bytes of all files, or the previous result if a call fails."""
         paths = (self._path, Path(f"{self._path}-wal"), get_redo_path(self._path))
-        size_bytes = sum(path.stat().st_size for path in paths if path.exists())
-        return self._quarantined_bytes + size_bytes + self._measure_files()
+        with suppress(OSError):
+            size_bytes = sum(path.stat().st_size for path in paths if path.exists())
+            self._size_bytes = self._quarantined_bytes + size_bytes + self._measure_files()
+        return self._size_bytes
 
 
 class FlashFile:
@@ -236,35 +252,44 @@ class FlashFile:
         self._is_name_synced = False
 
     def measure_size(self) -> int:
-        with _convert_os_error(), suppress(FileNotFoundError):
+        with convert_os_error(), suppress(FileNotFoundError):
             return self._path.stat().st_size
         return 0
 
     def read(self, offset: int, size: int) -> bytes:
-        with _convert_os_error(), suppress(FileNotFoundError), self._path.open("rb", 0) as file:
+        with convert_os_error(), suppress(FileNotFoundError), self._path.open("rb", 0) as file:
             return os.pread(file.fileno(), size, offset)
         return b""
 
     def write(self, offset: int, data: bytes) -> None:
         size = self.measure_size()
-        self._resize(size, max(size, offset + len(data)))
-        with _convert_os_error():
-            if not size:
-                self._is_name_synced = False
-                self._path.touch()
-            with self._path.open("r+b") as file:
-                file.seek(offset)
-                file.write(data)
+        self._resize(size, reserved_size := max(size, offset + len(data)))
+        try:
+            self._write_data(offset, data, is_new=not size)
+        except sqlite3.Error:
+            with suppress(sqlite3.Error):
+                size = self.measure_size()  # A part may have been written.
+            self._resize(reserved_size, size)
+            raise
+
+    @convert_os_error()
+    def _write_data(self, offset: int, data: bytes, is_new: bool) -> None:
+        if is_new:
+            self._is_name_synced = False
+            self._path.touch()
+        with self._path.open("r+b") as file:
+            file.seek(offset)
+            file.write(data)
 
     def truncate(self, size: int) -> None:
         if size < (old_size := self.measure_size()):
-            with _convert_os_error():
+            with convert_os_error():
                 os.truncate(self._path, size)
             self._resize(old_size, size)
 
     def sync(self) -> None:
         if self._use_fsync:
-            with _convert_os_error():
+            with convert_os_error():
                 sync_path(self._path)
                 if not self._is_name_synced:
                     sync_path(self._path.parent)
@@ -313,40 +338,30 @@ def connect_writable(path: Path, timeout_s: float = 5.0) -> Iterator[sqlite3.Con
         close_database(database, path)
 
 
+@convert_os_error()
 def quarantine_database(path: Path, use_fsync: bool = True) -> Path:
     """Rename a closed database to the first unused of `NAME.damaged`, `NAME.damaged.1`, ...
 
     Returns that path, or raises `sqlite3.OperationalError`.
     """
     name = next(str(unused) for unused in _iterate_quarantine_paths(path) if not unused.exists())
-    with _convert_os_error():
-        # Without its WAL, the database would open as an earlier state after a crash, under either
-        # name. A WAL without its database is harmless, since SQLite deletes it.
-        Path(f"{name}-wal").unlink(missing_ok=True)  # That of an interrupted call may be outdated.
-        with suppress(OSError):  # There may be no WAL, and FAT has no links.
-            os.link(f"{path}-wal", f"{name}-wal")
-        for suffix in ("", "-wal", "-shm"):
-            with suppress(FileNotFoundError):
-                Path(f"{path}{suffix}").rename(name + suffix)
-            Path(f"{path}{suffix}").unlink(missing_ok=True)  # A rename onto a link keeps both.
-            if use_fsync:
-                sync_path(path.parent)
+    # Without its WAL, the database would open as an earlier state after a crash, under either
+    # name. A WAL without its database is harmless, since SQLite deletes it.
+    Path(f"{name}-wal").unlink(missing_ok=True)  # That of an interrupted call may be outdated.
+    with suppress(OSError):  # There may be no WAL, and FAT has no links.
+        os.link(f"{path}-wal", f"{name}-wal")
+    for suffix in ("", "-wal", "-shm"):
+        with suppress(FileNotFoundError):
+            Path(f"{path}{suffix}").rename(name + suffix)
+        Path(f"{path}{suffix}").unlink(missing_ok=True)  # A rename onto a link keeps both.
+        if use_fsync:
+            sync_path(path.parent)
     _logger.warning("%s is damaged. It is kept as %s, and a new one replaces it.", path, name)
     return Path(name)
 
 
 def _iterate_quarantine_paths(path: Path) -> Iterator[Path]:
     return (Path(f"{path}.damaged{f'.{index}' if index else ''}") for index in count())
-
-
-@contextmanager
-def _convert_os_error() -> Iterator[None]:
-    """Nodes expect only `sqlite3.Error` from their disk."""
-    try:
-        yield
-    except OSError as error:
-        code = sqlite3.SQLITE_FULL if error.errno == errno.ENOSPC else sqlite3.SQLITE_IOERR
-        raise create_error(code, str(error)) from error
 
 
 def sync_path(path: Path) -> None:
@@ -358,6 +373,7 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+@convert_os_error()
 def connect_read_only(path: Path, *, check_same_thread: bool = True) -> sqlite3.Connection:
     """Open a database in WAL mode, also where SQLite cannot create its `-wal` and `-shm` files.
 

@@ -19,7 +19,7 @@ class _Header(msgspec.Struct):
 
 
 def replace_file(path: Path, data: bytes) -> None:
-    """Write `path` atomically, and keep its mode. A kill or a full disk leaves the earlier file."""
+    """Write `path` durably, and keep its mode. Any failure leaves the earlier file, or none."""
     temporary_path = path.with_name(f".{path.name}.{os.getpid()}.partial")
     is_replacement = path.exists()
     try:
@@ -27,10 +27,9 @@ def replace_file(path: Path, data: bytes) -> None:
         temporary_path.write_bytes(data)
         if is_replacement:
             temporary_path.chmod(path.stat().st_mode)  # `touch` applies the umask.
-            sync_path(temporary_path)
+        sync_path(temporary_path)
         temporary_path.replace(path)
-        if is_replacement:
-            sync_path(path.parent)
+        sync_path(path.parent)
     except BaseException:
         with suppress(OSError):
             temporary_path.unlink()

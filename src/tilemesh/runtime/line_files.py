@@ -27,9 +27,9 @@ class LineWriter:
         self.flushed_count = 0
         self._retry_offset: int | None = None
         """Where `lines` begin in the file, after a flush that may have written a part of them."""
-        self._is_failing = False
-        if path.exists():
-            _remove_torn_tail(path)
+        self._is_failing, self._may_be_torn = False, True
+        with suppress(OSError):  # Otherwise `flush` repeats it.
+            self._repair_file()
 
     def flush(self) -> bool:
         """Return False if the disk is full or failing. The lines then wait for the next call."""
@@ -47,7 +47,13 @@ class LineWriter:
         self._retry_offset, self._is_failing = None, False
         return True
 
+    def _repair_file(self) -> None:
+        if self._may_be_torn and self._path.exists():
+            _remove_torn_tail(self._path)
+        self._may_be_torn = False
+
     def _write_lines(self) -> None:
+        self._repair_file()
         with os.fdopen(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o666), "wb") as file:
             if self._retry_offset is None:
                 self._retry_offset = file.seek(0, os.SEEK_END)
@@ -101,7 +107,11 @@ class LineTail:
         self._path, self._offset = path, 0
 
     def read_new_lines(self) -> list[bytes]:
-        lines = read_complete_lines(self._path, self._offset)
+        """After a failed read, a later call returns the lines."""
+        try:
+            lines = read_complete_lines(self._path, self._offset)
+        except OSError:
+            return []
         self._offset += _count_bytes(lines)
         return lines
 

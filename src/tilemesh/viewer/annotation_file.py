@@ -34,7 +34,7 @@ from tilemesh.replication.storage.owner import (
     write_owner,
 )
 from tilemesh.replication.storage.records import CorruptRecordError, RecordTable
-from tilemesh.runtime.disk import quarantine_database, sync_path
+from tilemesh.runtime.disk import convert_os_error, quarantine_database, sync_path
 from tilemesh.runtime.node_files import ANNOTATIONS_FORMAT as FORMAT
 from tilemesh.viewer import annotation_migration as migration
 from tilemesh.viewer.marker_numbers import NumberPool, find_last_number
@@ -73,10 +73,12 @@ class AnnotationFile:
         self._path = path
         self._owner = Owner(mission_id, "tablet") if mission_id else None
 
+    @convert_os_error()
     def read_content(self) -> Content:
         with ExitStack() as stack:
             return self._read_file(self._copy_interrupted_file(stack) or self._path)[0]
 
+    @convert_os_error()
     def was_repaired(self) -> bool:
         return self._path.with_name(f"{self._path.name}.damaged").exists()
 

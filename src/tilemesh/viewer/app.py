@@ -109,7 +109,8 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         return JSONResponse({"detail": str(error)}, 410)
 
     @app.exception_handler(sqlite3.Error)
-    def describe_storage_error(_: Request, error: sqlite3.Error) -> JSONResponse:
+    @app.exception_handler(OSError)
+    def describe_storage_error(_: Request, error: sqlite3.Error | OSError) -> JSONResponse:
         return JSONResponse({"detail": f"the tablet's storage failed: {error}"}, 503)
 
     return app

@@ -163,7 +163,7 @@ class MapArchive:
         """Return the map at `at_s`, or at the last recorded time if that is earlier."""
         with self._lock:
             # While the tablet replaces a damaged file, the views in memory are served.
-            with suppress(FileNotFoundError, *DATABASE_ERRORS):
+            with suppress(OSError, *DATABASE_ERRORS):
                 if self._path.stat().st_ino != self._inode:
                     self._follow_replacement()
                 self._read_changes()

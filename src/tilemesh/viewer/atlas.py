@@ -14,11 +14,10 @@ from scipy.sparse import coo_array
 from scipy.sparse.csgraph import connected_components
 
 from tilemesh.graphics import triangles
-from tilemesh.graphics.pictures import ColoredMesh, join_surfaces
+from tilemesh.graphics.pictures import ColoredMesh
 from tilemesh.graphics.pinhole import Pixels
 from tilemesh.kernels import compile_kernel
 from tilemesh.model.field.layout import DIRECTION_COUNT
-from tilemesh.model.surface.extraction import Surface
 from tilemesh.protocol.geometry import TileGrid
 
 TEXELS_PER_CELL: Final = 8
@@ -59,11 +58,6 @@ def bake_atlas(mesh: ColoredMesh, grid: TileGrid) -> TexturedMesh:
     image[texels] = mesh.sample_colors(owners[texels], points.take(texels, axis=0))
     uvs = (local[:, :2] / (width, height)).astype(np.float32)
     return TexturedMesh(vertices, faces, uvs, image.reshape(height, width, 3))
-
-
-def load_atlas_kernels(grid: TileGrid) -> None:
-    vertices, faces = np.eye(3, dtype=np.float32), np.array([[0, 1, 2]], np.int32)
-    bake_atlas(join_surfaces([Surface(vertices, faces, np.zeros((3, 3), np.uint8))]), grid)
 
 
 def _split_charts(

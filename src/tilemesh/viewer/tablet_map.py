@@ -14,7 +14,6 @@ from tilemesh.graphics.pinhole import Pixels
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.archive import MapArchive, Snapshot
-from tilemesh.viewer.atlas import load_atlas_kernels
 from tilemesh.viewer.changes import Change, ChangeLog
 from tilemesh.viewer.decks import MIN_FLOOR_DISTANCE_M, find_decks
 from tilemesh.viewer.findings.catalog import Entry, FindingCatalog
@@ -38,7 +37,6 @@ from tilemesh.viewer.routing import (
     BodySize,
     Hazard,
     Route,
-    load_route_kernels,
 )
 from tilemesh.viewer.shared_cache import SharedCache
 from tilemesh.viewer.tablet_stores import compare_other_tablets, open_served_annotations
@@ -318,12 +316,10 @@ class TabletMap:
         self.get_floor_plan(self.archive.read_snapshot(), floor)
 
     def warm_caches(self) -> None:
-        """Decode every floor and load the compiled kernels, ahead of the first request."""
+        """Decode every floor, ahead of the first request."""
         snapshot = self.archive.read_snapshot()
         for floor in self.floors:
             self.get_floor_plan(snapshot, floor)
-        load_route_kernels()
-        load_atlas_kernels(self.grid)
 
     def _derive_value(
         self,

@@ -8,12 +8,14 @@ from contextlib import closing
 import pytest
 
 from testbed.disk_calls import PROTOTYPES, fail_calls
-from testbed.replication.clients import Client
+from testbed.replication.clients import Client, create_submit
 from testbed.replication.cluster import start_cluster
 from testbed.replication.damage import SmallFileDisk, assert_all_replicas_are_intact
 from testbed.replication.fakes import flip_bit
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.failures import Failure, diagnose_failure
+from tilemesh.replication.storage.outcomes import OUTCOMES
+from tilemesh.replication.storage.records import CorruptRecordError
 from tilemesh.runtime.disk import connect_read_only
 
 
@@ -154,3 +156,38 @@ def test_voter_whose_disk_fails_in_an_idle_shard_is_replaced(role):
         lambda: cluster.is_healthy() and failed not in cluster.get_configuration().list_voter_ids(),
         180 if role == "witness" else 90,
     )
+
+
+@pytest.mark.parametrize("replica_count", [3, 5, 10])
+@pytest.mark.parametrize("role", ["leader", "member"])
+def test_failed_disk_delays_a_write_about_as_long_as_a_crash(role, replica_count):
+    def measure_delay(has_crashed):
+        cluster = start_cluster(replica_count=replica_count)
+        (client := Client(cluster)).write_versions(3)
+        failed = cluster.find_leader() if role == "leader" else cluster.list_followers()[0]
+        cluster.replicas[failed].disk.is_failing = True
+        if has_crashed:
+            cluster.crash_replica(failed)
+        start_s, submit = cluster.now, create_submit(client.node_id, 3, base_version=3)
+        while not any(getattr(message, "version", 0) == 4 for message in client.inbox):
+            for node_id in cluster.replicas:
+                cluster.send_message(client.node_id, node_id, submit)
+            cluster.run_for(0.5)
+            assert cluster.now < start_s + 60
+        return cluster.now - start_s
+
+    assert measure_delay(has_crashed=False) <= min(10, measure_delay(has_crashed=True) + 1)
+
+
+def test_index_cell_without_a_key_counts_as_damage(tmp_path):
+    with closing(sqlite3.connect(path := tmp_path / "node.sqlite")) as database:
+        database.execute(OUTCOMES.schema)
+        rows = [(2, bytes([index + 1]), b"") for index in range(12)]
+        database.executemany("INSERT INTO outcomes VALUES (?, ?, ?)", rows)
+        database.commit()
+    image, page_offset = bytearray(path.read_bytes()), 2 * 4096
+    cell_offset = int.from_bytes(image[page_offset + 24 : page_offset + 26])  # The ninth cell.
+    image[page_offset + cell_offset + 1] = 0  # The length of its header.
+    path.write_bytes(image)
+    with closing(sqlite3.connect(path)) as database, pytest.raises(CorruptRecordError):
+        OUTCOMES.list_items(database, 2, b"")

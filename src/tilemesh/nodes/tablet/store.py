@@ -251,6 +251,8 @@ class TabletStore:
         self._version = FORMAT.read_version(database)
         self.damaged_views: dict[int, int | None] = {}
         """By sequence, the tile of each damaged view that `read_views` has skipped, if known."""
+        self._corrected_sequences: dict[tuple[int, int], int] = {}
+        """By its damaged sequence and its checksum, a view's sequence in the index."""
 
     @property
     def _checksum_column(self) -> str:
@@ -307,11 +309,13 @@ class TabletStore:
         A tile whose newest view is damaged is omitted, since its older views were superseded.
         """
         rows = self._read_view_rows("sequence > ?", after_sequence)
+        is_consecutive = all(row[0] == n for n, row in enumerate(rows, after_sequence + 1))
+        if self._version >= 3 and not is_consecutive:
+            rows = self._correct_sequences(rows, after_sequence)
         views = {row[0]: _decode_view(row) for row in rows if _is_intact(row[1:7], row[7])}
         tiles = {row[0]: row[2] for row in rows}
         if self._version >= 3 and len(views) < len(rows):
-            query = "SELECT sequence, tile FROM views INDEXED BY view_tiles WHERE sequence > ?"
-            indexed_tiles = dict(self._database.execute(query, (after_sequence,)))
+            indexed_tiles = self._read_indexed_tiles(after_sequence)
             tiles = {n: tile if n in views else indexed_tiles.get(n) for n, tile in tiles.items()}
         self.damaged_views |= {n: tile for n, tile in tiles.items() if n not in views}
         is_newest_intact = {tile: sequence in views for sequence, tile in tiles.items()}
@@ -322,6 +326,29 @@ class TabletStore:
                 damaged_tiles,
             )
         return (view for view in views.values() if is_newest_intact[view.tile])
+
+    def _read_indexed_tiles(self, after_sequence: int) -> dict[int, int]:
+        query = "SELECT sequence, tile FROM views INDEXED BY view_tiles WHERE sequence > ?"
+        return dict(self._database.execute(query, (after_sequence,)))
+
+    def _correct_sequences(
+        self, rows: list[tuple[Any, ...]], after_sequence: int
+    ) -> list[tuple[Any, ...]]:
+        """No checksum covers a row's sequence, so one that follows a gap is checked by the index.
+
+        Otherwise a reader would take it as its cursor, and skip all later views.
+        """
+        indexed_tiles, corrected_rows = self._read_indexed_tiles(after_sequence), []
+        unmatched = indexed_tiles.keys() - {row[0] for row in rows}
+        last_sequence = after_sequence
+        for sequence, *values in rows:
+            if sequence != last_sequence + 1 and indexed_tiles.get(sequence) != values[1]:
+                candidates = (n for n in unmatched if indexed_tiles[n] == values[1])
+                key, indexed = (sequence, values[-1]), min(candidates, default=sequence)
+                sequence = self._corrected_sequences.setdefault(key, indexed)
+            if sequence > after_sequence:  # Otherwise an earlier call has returned the row.
+                corrected_rows.append((last_sequence := sequence, *values))
+        return corrected_rows
 
     def salvage_newest_views(self) -> dict[int, StoredView]:
         """Return, by tile, the newest views that are intact in a database with damaged pages."""

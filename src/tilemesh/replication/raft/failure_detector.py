@@ -2,7 +2,8 @@
 
 A sign of life is a message, any frame of a neighbour, or a route to a replica that is no
 neighbour. Congestion removes none of them. Their absence raises one level of suspicion, at times
-that follow the measured round trip. Everything here is advisory.
+that follow the measured round trip. So does a closed disk, which its replica reports. Everything
+here is advisory.
 """
 
 import math
@@ -52,7 +53,9 @@ _MAX_CONTACT_AGE_S: Final = 2.5
 _INDIRECT_CONTACT_TIMEOUT_S: Final = 4.0
 _MAX_INDIRECT_OUTAGE_S: Final = 14.0
 """While others hear a neighbour, the mesh gets this long to restore its link or route around it."""
-_PEER_BYTES: Final = 350
+_DISK_FAILURE_EXPIRY_S: Final = 12.0
+"""A replica that nobody asks cannot show that its disk works again."""
+_PEER_BYTES: Final = 366
 
 
 class Suspicion(IntEnum):
@@ -80,6 +83,9 @@ class _Peer:
     outage_s: float = 0.0
     outage_end_s: float = -math.inf
     """With `outage_s`: the longest recent time for which it was asked and silent, and yet alive."""
+    disk_failure_start_s: float = math.inf
+    disk_failure_expiry_s: float = -math.inf
+    """With `disk_failure_start_s`: the period in which it has sent only `DiskFailure`."""
 
 
 def _recall_outage(peer: _Peer, now: float) -> float:
@@ -108,8 +114,11 @@ class FailureDetector:
     def nbytes(self) -> int:
         return len(self._peers) * _PEER_BYTES + self._timers.nbytes
 
-    def record_message(self, now: float, replica: int) -> None:
+    def record_message(self, now: float, replica: int, is_disk_failure: bool = False) -> None:
         peer = self._peers[replica]
+        if now > peer.disk_failure_expiry_s:
+            peer.disk_failure_start_s = now
+        peer.disk_failure_expiry_s = now + _DISK_FAILURE_EXPIRY_S if is_disk_failure else -math.inf
         self._record_liveness(replica, self._mesh.get_last_heard(replica))
         self._record_liveness(replica, now)
         peer.asked_s, peer.reported_s = math.inf, -math.inf
@@ -182,6 +191,10 @@ class FailureDetector:
     ) -> Suspicion:
         """A group can spare a witness for longer, and any replica for less if `is_needed`."""
         peer, absence_s = self._peers[replica], self.measure_absence(now, replica)
+        failure_s = now - peer.disk_failure_start_s
+        if now <= peer.disk_failure_expiry_s and failure_s > _MIN_DOWN_ABSENCE_S:
+            is_gone = failure_s > (_NEEDED_ABSENCE_S if is_needed else _GONE_ABSENCE_S)
+            return Suspicion.GONE if is_gone else Suspicion.DOWN
         delay_factor = _WITNESS_DELAY_FACTOR if is_witness else 1
         outage_s = _measure_outage(peer, now, absence_s)
         if absence_s > _MIN_DOWN_ABSENCE_S and self._exceeds_attempts(now, replica, outage_s, 1):

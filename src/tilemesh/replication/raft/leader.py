@@ -45,6 +45,8 @@ _RECENT_FRAME_S: Final = 4.0
 _SUSPECT_RETRY_S: Final = 0.4
 """Many attempts tell loss from death."""
 _FLOOR_POLL_INTERVAL_S: Final = 8.0
+_FAILED_DISK_POLL_INTERVAL_S: Final = 10.0
+"""A replica tries its disk again after about this long."""
 _CONTACT_QUERY_COUNT: Final = 2
 _QUORUM_TIMEOUT_S: Final = 40.0
 _TRANSFER_TIMEOUT_S: Final = 2.5
@@ -322,6 +324,8 @@ class Leader:
                 continue
             is_member = progress.role is Role.MEMBER
             poll_interval_s = MEMBER_POLL_INTERVAL_S if is_member else WITNESS_POLL_INTERVAL_S
+            if not progress.can_store:
+                poll_interval_s = _FAILED_DISK_POLL_INTERVAL_S
             if progress.waiting_s < math.inf:
                 if is_member and (max_age_s := detector.pop_contact_query(now, follower)):
                     self._query_contact(follower, max_age_s)

@@ -106,7 +106,10 @@ class RecordTable(Generic[Value]):
     def list_items(self, database: sqlite3.Connection, owner: int, prefix: bytes) -> list[bytes]:
         """Return the items in which a byte below 255 follows `prefix`."""
         rows = database.execute(self._select_items, (owner, prefix, prefix + b"\xff"))
-        return [item for (item,) in rows]
+        items = [item for (item,) in rows]
+        if not all(isinstance(item, bytes) for item in items):
+            raise CorruptRecordError(f"the index of the items of owner {owner} is damaged")
+        return items
 
     def list_indices(self, database: sqlite3.Connection, owner: int) -> list[int]:
         """Return the integer items, whether or not their records are intact."""

@@ -1,6 +1,8 @@
 """Runs a node on a driver's devices: it awaits a launch, and boots the node in it."""
 
 import itertools
+import logging
+import sqlite3
 from typing import Final
 
 from msgspec.structs import replace
@@ -30,7 +32,9 @@ from tilemesh.scenario.errors import ScenarioError
 
 _SAVE_INTERVAL_S: Final = 1.0
 """Less than a tablet listens before it resumes, so that it repeats no mission time."""
+_BOOT_RETRY_DELAY_S: Final = 0.5
 _TOKEN_COUNT: Final = 1 << 16
+_logger = logging.getLogger(__name__)
 
 
 class DeviceHost:
@@ -59,7 +63,7 @@ class DeviceHost:
             node_id, self._plan, record, command, self._clock, self._end_s
         )
         self._boot: NodeBoot | None = None
-        self._boot_count, self._save_at = 0, 0.0
+        self._boot_count, self._save_at, self._boot_retry_at = 0, 0.0, 0.0
         self._commands: list[RadioCommand] = []
         self._tokens = itertools.cycle(range(_TOKEN_COUNT))
         self._sends: dict[int, tuple[NodeBoot | None, int]] = {}
@@ -71,7 +75,7 @@ class DeviceHost:
         try:
             while not self._boot or self._read_time() < self._end_s:
                 self._run_cycle()
-                if self._boot_count != self._membership.boot_count:
+                if self._is_boot_due and self._clock.timer_s >= self._boot_retry_at:
                     self._start_boot()
             self._save_time()
             self._boot.write_last_telemetry(self._read_time())
@@ -80,6 +84,10 @@ class DeviceHost:
         finally:
             if self._boot:
                 self._boot.close(has_ended)
+
+    @property
+    def _is_boot_due(self) -> bool:
+        return self._boot_count != self._membership.boot_count
 
     def _read_time(self) -> float:
         self._clock.update_time()
@@ -97,18 +105,26 @@ class DeviceHost:
             self._boot.write_last_telemetry(self._boot.get_time(), is_running=True)
             self._boot.close()
             self._commands.append(Tune(0))
+        self._boot = None
+        try:
+            self._files.enter_launch(membership.create_record(), membership.has_launched)
+            self._boot = boot = NodeBoot(
+                self._directory,
+                replace(self._files.get_plan(), duration_s=self._duration_s),
+                self._node_id,
+                self._devices,
+                self._readings,
+                self._read_time(),
+                membership,
+                self._clock.elapsed_s,
+            )
+        except (OSError, ScenarioError) as error:
+            if not isinstance(error.__cause__ or error, OSError | sqlite3.Error):
+                raise
+            _logger.warning("%s cannot boot, and will retry: %s", self._name, error)
+            self._boot_retry_at = self._clock.timer_s + _BOOT_RETRY_DELAY_S
+            return
         self._boot_count = membership.boot_count
-        self._files.enter_launch(membership.create_record(), membership.has_launched)
-        self._boot = boot = NodeBoot(
-            self._directory,
-            replace(self._files.get_plan(), duration_s=self._duration_s),
-            self._node_id,
-            self._devices,
-            self._readings,
-            self._read_time(),
-            membership,
-            self._clock.elapsed_s,
-        )
         if self._tablet_hook:
             boot.start_hook(self._tablet_hook, boot.get_time)
 
@@ -125,7 +141,8 @@ class DeviceHost:
         self._clock.update_time()
         has_beacon = any(sender is None for sender, _ in self._sends.values())
         has_room = len(self._sends) < QUEUE_FRAMES and not has_beacon
-        if has_room and (beacon := membership.pop_beacon()):
+        # A tablet announces no launch before it has stored the record of it.
+        if has_room and not self._is_boot_due and (beacon := membership.pop_beacon()):
             commands.append(self._register_send(None, create_broadcast(self._plan, beacon)))
         for event in self._devices.radio.exchange_radio(commands):
             self._handle_event(self._readings.filter_event(event))
@@ -165,7 +182,7 @@ class DeviceHost:
         return replace(send, token=token)
 
     def _handle_event(self, event: RadioEvent) -> None:
-        is_current = self._boot_count == self._membership.boot_count
+        is_current = not self._is_boot_due
         boot = self._boot if is_current and self._membership.state is State.MEMBER else None
         if not isinstance(event, Reception):
             sender, token = self._sends.pop(event.token, (None, 0))

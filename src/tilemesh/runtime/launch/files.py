@@ -117,8 +117,6 @@ class LaunchFiles:
             sync_path(self._directory.path)
         record = replace(record, system_boot_id=read_system_boot_id(), uptime_s=read_uptime())
         write_json(self._path, record)
-        sync_path(self._path)
-        sync_path(self._path.parent)
         self.record = record
 
     def _get_archive(self, launch_id: int, index: int) -> RunDirectory:

@@ -23,9 +23,10 @@ MAX_LATE_LAUNCH_S: Final = 30.0
 
 def is_late_launch(mission: Mission, node_id: int, now: float) -> bool:
     """Return whether a boot at `now` has no pose correction to forget, unlike a restart."""
-    has_booted = mission.directory.get_telemetry_path(mission.names[node_id]).exists()
-    is_exact = mission.plan.navigation.odometry == "exact"
-    return is_exact and not has_booted and now <= MAX_LATE_LAUNCH_S
+    if mission.plan.navigation.odometry == "exact" and now <= MAX_LATE_LAUNCH_S:
+        with contextlib.suppress(OSError):
+            return not mission.directory.get_telemetry_path(mission.names[node_id]).exists()
+    return False
 
 
 class NodeProcess:
