@@ -83,14 +83,16 @@ class _PathPlatform(NodePlatform):
 class MeshHost:
     """One boot of one node, whose computation takes no time."""
 
-    def __init__(self, testbed: "MeshTestbed", node_id: int, plan: MissionPlan) -> None:
+    def __init__(
+        self, testbed: "MeshTestbed", node_id: int, plan: MissionPlan, mission_s: float
+    ) -> None:
         self.node_id = node_id
         self.clock_offset_s = 1000 * testbed.random.random()
         seed, get_position = str(testbed.random.random()), partial(testbed.get_position, node_id)
         self.platform = _PathPlatform(
             seed, get_position, None if node_id in plan.tablet_ids else plan.entrance
         )
-        self.mesh = Mesh(node_id, plan, self.platform, self.read_clock(testbed.now))
+        self.mesh = Mesh(node_id, plan, self.platform, self.read_clock(testbed.now), mission_s)
         self.port = RadioPort(plan, testbed.radio, seed)
         self.timer_at = testbed.now
         self.peak_memory_bytes = 0
@@ -161,10 +163,12 @@ class MeshTestbed:
     def get_mesh(self, node_id: int) -> Mesh:
         return self.hosts[node_id].mesh
 
-    def start_node(self, node_id: int, plan: MissionPlan | None = None) -> None:
-        """Start or restart a node, with a clock of its own."""
+    def start_node(
+        self, node_id: int, plan: MissionPlan | None = None, mission_s: float = 0.0
+    ) -> None:
+        """Start or restart a node, with a clock of its own. It believes `mission_s`."""
         self.crash_node(node_id)
-        self.hosts[node_id] = MeshHost(self, node_id, plan or self.plan)
+        self.hosts[node_id] = MeshHost(self, node_id, plan or self.plan, mission_s)
         self.air.power_on(node_id, str(self.random.random()))
 
     def crash_node(self, node_id: int) -> None:

@@ -2,8 +2,6 @@
 
 import math
 
-import pytest
-
 from testbed.mesh.simulation import MeshTestbed, list_chain_positions
 from testbed.mesh.topologies import create_pair, list_payloads, record_broadcasts
 from tilemesh.network.mesh import Mesh
@@ -56,13 +54,12 @@ def test_failed_frames_raise_the_loss_estimate():
     assert link.loss_rate > initial_rate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new boot has no logical time")
 def test_restarted_node_refuses_replayed_beacons_before_it_hears_a_new_one():
     testbed = MeshTestbed(list_chain_positions(3), loss=0)
     frames = record_broadcasts(testbed, 2)
     testbed.run_for(20)
     testbed.crash_node(2)
     testbed.run_for(60)
-    testbed.start_node(1)
+    testbed.start_node(1, mission_s=testbed.now)
     testbed.inject_frame(1, frames[-1])
     assert not testbed.get_mesh(1).list_neighbours()

@@ -14,7 +14,6 @@ neighbour does, but a scout has six links, and 48 replicas that launch together 
 
 **Cost.** Four bytes in each broadcast, whose payload limit falls from 242 to 238 bytes.
 
-**What remains.** A node believes a recording between its boot and the first new beacon, and so does a swarm whose nodes all restarted
-at once. A beacon that is carried elsewhere within 9 s nominates a link, whose handshake then fails.
+**What remains.** A node at first [believed a recording after its boot](new-boot-believed-replayed-beacons.md). A beacon that is carried elsewhere within 9 s nominates a link, whose handshake then fails.
 
 **Tests.** `tests/network/test_replay_protection.py`, and the three tests of replays in `tests/network/test_mesh_limits.py`.

@@ -74,7 +74,15 @@ def _convert_to_hops(cost: int) -> float:
 
 
 class Mesh:
-    def __init__(self, node_id: int, plan: MissionPlan, platform: Platform, now: float) -> None:
+    def __init__(
+        self,
+        node_id: int,
+        plan: MissionPlan,
+        platform: Platform,
+        now: float,
+        mission_s: float = 0.0,
+    ) -> None:
+        """`now` may have any origin. `mission_s` is the time since the launch, if it is known."""
         if plan.radio.frame_bytes < frames.MIN_FRAME_BYTES:
             raise ValueError(
                 f"radio.frame_bytes is {plan.radio.frame_bytes}; "
@@ -93,7 +101,9 @@ class Mesh:
         self._buffer = self._context.buffer
         self._neighbours = neighbours = NeighbourTable(plan, self._table)
         self._vector = DistanceVector(neighbours, now)
-        self._advertiser = Advertiser(plan, platform, self._context, neighbours, self._vector, now)
+        self._advertiser = Advertiser(
+            plan, platform, self._context, neighbours, self._vector, now, mission_s
+        )
         self._router = Router(
             plan, self._table, neighbours, self._vector, self._advertiser.directory, now
         )

@@ -47,7 +47,7 @@ class BatchingMesh(Mesh):
         self._batches: dict[_Flow, _Batch] = {}
         self._packet_keys: dict[tuple[int, Hashable], Hashable] = {}
         """By destination and message key, the key of the packet that carries the message."""
-        super().__init__(node_id, plan, platform, now)
+        super().__init__(node_id, plan, platform, now, mission_s=now)
 
     def send(
         self,

@@ -64,9 +64,10 @@ class Advertiser:
         neighbours: NeighbourTable,
         vector: DistanceVector,
         now: float,
+        mission_s: float,
     ) -> None:
         self.directory = RelayDirectory()
-        self.replay_filter = ReplayFilter(plan.radio, now)
+        self.replay_filter = ReplayFilter(plan.radio, now, mission_s)
         self.path_delays = PathDelays(context, neighbours, vector)
         is_tablet = context.node_id in plan.tablet_ids
         self.announcements = AnnouncementTable(

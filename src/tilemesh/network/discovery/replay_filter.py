@@ -1,7 +1,8 @@
 """Tells recorded broadcasts from new ones, by a logical clock that the broadcasts carry.
 
-The clock starts at 0 on boot, runs with the node's own, and skips to any later timestamp that it
-hears. So no two hosts' clocks are compared, and a recording cannot put it ahead of its sender's.
+The clock starts at the mission time of the boot, so that a new boot refuses recordings too. It runs
+with the node's own, and skips to any later timestamp that it hears. So a wrong mission time costs
+only a beacon, and a recording cannot put the clock ahead of its sender's.
 """
 
 import math
@@ -17,9 +18,9 @@ _ENTRY_BYTES: Final = 150
 
 
 class ReplayFilter:
-    def __init__(self, radio: RadioSpec, now: float) -> None:
+    def __init__(self, radio: RadioSpec, now: float, mission_s: float) -> None:
         self._max_age_s = _MAX_AGE_S + _MAX_AGE_FRAMES * radio.frame_bytes / radio.bytes_per_s
-        self._epoch_at = now
+        self._epoch_at = now - max(0.0, mission_s)
         """On this node's clock, when the logical clock was 0."""
         self._sent_timestamp = -1
         self._timestamps: dict[tuple[int, bool], int] = {}
