@@ -10,6 +10,6 @@
 
 **Rejected.** Letting only broadcasts pass the gate: the held frames fill the transceiver's queue, and a replica that beacons without forwarding would attract routes.
 
-**Cost.** The 41st waiting picture and the 513th waiting read get 503. An order is usually two equal writes in its register. A disk call that hangs still blocks its node's loop.
+**Cost.** The 41st waiting picture and the 513th waiting read get 503. An order is usually two equal writes in its register. A disk call that hangs still blocks the node's loop, so a thread then broadcasts the order five times a second. It needs a radio that another thread may call, as the UDP radio; the simulated air advances only with its nodes.
 
 **Test.** `tests/nodes/tablet/test_order_delivery.py`, `tests/viewer/server/test_order_path.py` and `test_read_limits.py`.

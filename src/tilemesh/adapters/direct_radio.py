@@ -209,6 +209,10 @@ class DirectRadio:
             _logger.warning("radio: no node has reached UDP %s:%d yet; %s", address, port, cause)
         return events
 
+    def send_broadcast(self, frame: bytes) -> None:
+        """Send `frame` at once, beside the transceiver. Any thread may call this."""
+        self._link.send_frame(Transmission(BROADCAST, frame))
+
     def _run_transceiver(self) -> None:
         try:
             while self._is_open:

@@ -165,6 +165,10 @@ class Mesh:
             )
         return self._advertiser.broadcast(now, payload, receivers)
 
+    def create_broadcast_frame(self, now: float, payload: bytes) -> bytes:
+        """Return a frame that `broadcast` could have queued. Another thread may call this."""
+        return self._advertiser.sign_message(now, payload)
+
     @property
     def max_broadcast_bytes(self) -> int:
         return self._context.frame_bytes - beacons.BROADCAST_OVERHEAD_BYTES

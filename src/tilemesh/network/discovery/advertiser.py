@@ -137,6 +137,12 @@ class Advertiser:
         self._queue_frame(now, beacons.IS_MESSAGE, self._message_count, payload, channels)
         return True
 
+    def sign_message(self, now: float, payload: bytes) -> bytes:
+        context, timestamp = self._context, self.replay_filter.create_timestamp(now)
+        return beacons.sign_broadcast(
+            context.key, context.node_id, beacons.IS_MESSAGE, 0, timestamp, payload
+        )
+
     def handle_broadcast(
         self, now: float, sender: int, frame: bytes, distance_m: float
     ) -> bytes | None:

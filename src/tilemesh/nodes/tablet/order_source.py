@@ -9,15 +9,17 @@ from typing import Final
 
 from tilemesh.nodes.flight_orders import ORDER_KEY, publish_stored_order, read_stored_order
 from tilemesh.nodes.mesh_node import NodeContext
+from tilemesh.nodes.navigation.messages import OrderReply
 from tilemesh.nodes.tablet.operator_state import OperatorState
 from tilemesh.protocol.flight_order import NO_ORDER, IssuedOrder, decode_order
+from tilemesh.replication.wire import encode_message
 
 _WARNING_DELAY_S: Final = 30.0
 _logger = logging.getLogger(__name__)
 
 
 class OrderSource:
-    """One other thread may call `submit_order`, and any `get_latest_order`."""
+    """One other thread may call `submit_order`, and any `get_latest_order` and `create_frame`."""
 
     def __init__(self, context: NodeContext, state: OperatorState, now: float) -> None:
         self._mesh, self._plan, self._state = context.mesh, context.plan, state
@@ -33,6 +35,13 @@ class OrderSource:
 
     def get_latest_order(self) -> IssuedOrder:
         return decode_order(self._mesh.get_shared_value())
+
+    def create_frame(self, now: float) -> bytes | None:
+        """Return a broadcast of the order, unless this boot has been given none."""
+        if self._submitted == NO_ORDER:
+            return None
+        code = int.from_bytes(max(self._submitted, self.get_latest_order()).encode())
+        return self._mesh.create_broadcast_frame(now, encode_message(OrderReply(code)))
 
     def send_submitted_order(self, now: float) -> None:
         """Call this before the mesh's `poll`, which then sends the beacon."""

@@ -7,6 +7,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from tilemesh.nodes.factory import create_node
+from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.devices import Devices
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import MissionPlan
@@ -14,6 +15,7 @@ from tilemesh.protocol.radio import QUEUE_FRAMES, RadioCommand
 from tilemesh.runtime.driver_readings import ReadingFilter
 from tilemesh.runtime.launch.checked_devices import CheckedFlight, CheckedSensor
 from tilemesh.runtime.launch.membership import Membership
+from tilemesh.runtime.launch.order_watchdog import OrderWatchdog
 from tilemesh.runtime.node_files import claim_node_files, open_node_disk
 from tilemesh.runtime.node_loop import NodeLoop
 from tilemesh.runtime.node_platform import NodePlatform
@@ -61,6 +63,8 @@ class NodeBoot(NodeLoop):
         super().__init__(directory, plan, node_id, create_node, platform, sensor, port, disk, True)
         self.sensor_s = 0.0
         self._get_radio_counters = getattr(devices.radio, "get_counters", dict)
+        self._send_broadcast = getattr(devices.radio, "send_broadcast", None)
+        self._watchdog: OrderWatchdog | None = None
 
     def get_time(self) -> float:
         """Return the mission time of the last cycle."""
@@ -72,11 +76,23 @@ class NodeBoot(NodeLoop):
         for device in self._devices:
             device.read_device()
         platform.now = now = max(read_time(), platform.now)
+        if self._watchdog:
+            self._watchdog.record_cycle(now)
         if self._poses is not None:
             self._poses.add_pose(now, platform.get_position(), platform.get_flight_state())
         self.advance(now)
         batch = self.pop_commands()
         return batch.commands if batch else []
+
+    def close(self, has_mission_ended: bool = False) -> None:
+        if self._watchdog:
+            self._watchdog.stop()
+        super().close(has_mission_ended)
+
+    def _create_node(self, now: float) -> None:
+        super()._create_node(now)
+        if self._has_node and self._send_broadcast and isinstance(self.node, Tablet):
+            self._watchdog = OrderWatchdog(self.node.orders, now, self._send_broadcast)
 
     def land_drone(self) -> None:
         flight, state = self._platform.flight, self._platform.get_flight_state()
