@@ -15,7 +15,8 @@ from playwright.sync_api import sync_playwright
 from tilemesh.viewer.endpoint import create_endpoint
 from tilemesh.viewer.server import start_live_viewer
 
-TIMEOUT_S = 120
+TIMEOUT_S = 600
+"""It only ends a test that hangs, so it allows for a slow host and a cold kernel cache."""
 CHROMIUM_PATH = shutil.which("chromium") or shutil.which("chromium-browser")
 LANDSCAPE = {"width": 1280, "height": 800}
 PORTRAIT = {"width": 800, "height": 1280}
@@ -71,7 +72,8 @@ def wait_until(predicate, interval_s=0.1):
 
 def is_serving(url, headers=None):
     try:
-        return httpx.get(f"{url}api/layout", headers=headers, trust_env=False).is_success
+        options = {"headers": headers, "timeout": TIMEOUT_S, "trust_env": False}
+        return httpx.get(f"{url}api/layout", **options).is_success
     except httpx.TransportError:
         return False
 

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import time
 from contextlib import suppress
 from itertools import permutations
 
@@ -16,6 +15,7 @@ from testbed.runtime.fakes import (
 )
 from tilemesh.hardware import EVERY_NODE, Send
 from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
+from tilemesh.runtime.deployment.host_time import read_host_time
 from tilemesh.runtime.deployment.stream import Stream
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.processes.process_tools import fork_process
@@ -55,7 +55,8 @@ class Hosts:
         self.process_ids = {}
 
     def get_time(self):
-        return time.time() - self.config.start_unix_s
+        """Hosts that are late for the planned launch postpone it."""
+        return read_host_time(self.run, speed=1)
 
     def start_host(self, index):
         def run_host():
@@ -93,7 +94,7 @@ class Hosts:
 
         expected = set(permutations(node_ids, 2))
         expected |= {(100 + a, b) for a, b in expected if (a + 1) % 7 == b}
-        wait_until(is_complete, 60)
+        wait_until(is_complete)
 
     def close(self):
         for index in list(self.process_ids):

@@ -1,15 +1,41 @@
 """Launches and ends a planned mission on events, so that a slow start costs it no time."""
 
 import socket
+from contextlib import ExitStack, contextmanager
+from unittest import mock
 
+from testbed.cli.commands import start_command
 from testbed.runtime.fakes import wait_until
+from tilemesh.runtime.deployment import air_server, shared_air
 from tilemesh.runtime.deployment.air_server import AirReply, AirRequest
 from tilemesh.runtime.deployment.node_config import list_addresses, load_config
 from tilemesh.runtime.deployment.shared_clock import ClockReading
 from tilemesh.runtime.deployment.stream import Stream
+from tilemesh.runtime.processes import supervisor
 
 MANUAL_START_S = 86_400
 """With this `--start-in`, only `launch_mission` starts the mission."""
+_LOCKSTEP_TIMEOUT_S = 600
+
+
+@contextmanager
+def keep_hosts_in_lockstep(joined_path):
+    """Hosts that are forked in the block wait for each other, and never skip time.
+
+    One that joins another's air creates `joined_path`.
+    """
+
+    def record_change(air, remote, index):
+        change_air(air, remote, index)
+        joined_path.touch()
+
+    change_air = shared_air.SharedAir._change_air
+    with ExitStack() as stack:
+        stack.enter_context(mock.patch.object(shared_air.SharedAir, "_change_air", record_change))
+        for module in (supervisor, shared_air, air_server):
+            for name in vars(module).keys() & {"MAX_LAG_S", "_MAX_WAIT_LAG_S", "SILENCE_TIMEOUT_S"}:
+                stack.enter_context(mock.patch.object(module, name, _LOCKSTEP_TIMEOUT_S))
+        yield
 
 
 def wait_for_boots(directory, names, processes=()):
@@ -31,6 +57,14 @@ def wait_for_hosts(config):
 
     addresses = [list_addresses(config)[config.node_hosts.index(n)] for n in set(config.node_hosts)]
     wait_until(lambda: all(map(is_listening, addresses)))
+
+
+def run_host(directory):
+    """Run `tilemesh node` for a plan of one host, from its launch on. Return the output."""
+    config_path = directory.path / "configs" / "host-0.json"
+    with start_command("node", "--config", config_path, "--no-viewer") as process:
+        launch_mission(directory)
+        return process.communicate()[0]
 
 
 def launch_mission(directory, driver_names=(), processes=()):

@@ -72,7 +72,7 @@ class Node:
         self._thread.start()
 
     def wait_for_text(self, text):
-        wait_until(lambda: text in self.output or not self._thread.is_alive(), 300)
+        wait_until(lambda: text in self.output or not self._thread.is_alive())
         assert text in self.output
 
     def _read_output(self):
@@ -81,15 +81,25 @@ class Node:
 
 
 class Scout(Node):
-    def __init__(self, directory, stack, pose_offset_m=0.0, startup_timeout_s=120, **options):
+    """Only a timeout that a test waits for is short, so that no stall of the host ends a flight."""
+
+    def __init__(
+        self,
+        directory,
+        stack,
+        pose_offset_m=0.0,
+        startup_timeout_s=600,
+        sensor_timeout_s=600,
+        **options,
+    ):
         def get_estimate():
             estimate = self.drone.drone.estimate
             return estimate._replace(position=estimate.position + np.array([pose_offset_m, 0, 0]))
 
         self.drone = stack.enter_context(closing(UdpDrone()))
-        sensor = create_sensor_config(timeout_s=8)
+        sensor = create_sensor_config(timeout_s=sensor_timeout_s)
         self.camera = stack.enter_context(closing(WallCamera(sensor, get_estimate)))
-        flight = FlightConfig("mavlink", self.drone.connection, timeout_s=8)
+        flight = FlightConfig("mavlink", self.drone.connection, timeout_s=600)
         config = DevicesConfig(RadioConfig("udp"), FRAME, flight, sensor, startup_timeout_s)
         super().__init__(directory, SCOUT, stack, config=config, **options)
 
@@ -108,11 +118,11 @@ def site(tmp_path):
     return RunDirectory(tmp_path)
 
 
-def launch_scout(site, stack, scout_offset_s=0, tablet_offset_s=0):
-    (scout := Scout(site, stack, offset_s=scout_offset_s)).wait_for_text(READY_TEXT)
+def launch_scout(site, stack, scout_offset_s=0, tablet_offset_s=0, **options):
+    (scout := Scout(site, stack, offset_s=scout_offset_s, **options)).wait_for_text(READY_TEXT)
     assert not scout.drone.autopilot.is_armed
     tablet = Node(site, "tablet", stack, offset_s=tablet_offset_s)
-    wait_until(lambda: scout.drone.drone.estimate.position[2] < -0.8, 300)
+    wait_until(lambda: scout.drone.drone.estimate.position[2] < -0.8)
     return scout, tablet
 
 
@@ -190,7 +200,7 @@ def test_camera_in_another_frame_ends_the_start(site, stack):
 
 
 def test_silent_camera_lands_the_drone_and_its_node_continues(site, stack):
-    scout, _ = launch_scout(site, stack)
+    scout, _ = launch_scout(site, stack, sensor_timeout_s=8)
     scout.camera.has_depth = False
     scout.wait_for_text("sensor.depth_topic: no image on /test_")
     wait_until(lambda: not scout.drone.autopilot.is_armed)
@@ -207,7 +217,7 @@ def test_wall_clocks_decide_neither_the_launch_nor_its_time(site, stack):
     launch_id, killed_s = site.read_plan().launch_id, read_time(site, SCOUT)
     assert 0 < killed_s < 300
     Node(site, "tablet", stack, "--launch", "resume", offset_s=600)
-    wait_until(lambda: len(site.read_final_telemetry("tablet")) == 2, 300)
+    wait_until(lambda: len(site.read_final_telemetry("tablet")) == 2)
     wait_until(lambda: read_time(site, SCOUT) > read_time(site, "tablet") > killed_s)
     assert read_time(site, SCOUT) < 600
     assert site.read_plan().launch_id == launch_id != 0
@@ -218,14 +228,14 @@ def test_wall_clocks_decide_neither_the_launch_nor_its_time(site, stack):
 
 def test_lone_tablet_asks_how_to_continue_and_counts_its_outage(site, stack):
     tablet = Node(site, "tablet", stack)
-    wait_until(lambda: site.read_final_telemetry("tablet"), 300)
+    wait_until(lambda: site.read_final_telemetry("tablet"))
     tablet.process.kill()
     tablet.process.wait()
     killed_s, killed_at = read_time(site, "tablet"), time.monotonic()
     Node(site, "tablet", stack).wait_for_text("Pass --launch resume if that flight continues")
     outage_s, record_count = time.monotonic() - killed_at, len(list(site.read_telemetry("tablet")))
     Node(site, "tablet", stack, "--launch", "resume", offset_s=-5000)
-    wait_until(lambda: len(site.read_final_telemetry("tablet")) == 2, 300)
+    wait_until(lambda: len(site.read_final_telemetry("tablet")) == 2)
     resumed_s = list(site.read_telemetry("tablet"))[record_count].t
     assert outage_s < resumed_s - killed_s < time.monotonic() - killed_at + 30
 

@@ -8,6 +8,8 @@ import pytest
 
 from testbed.cli.commands import TINY_SCENARIO, run_command
 from testbed.runtime.fakes import create_hosts
+from testbed.runtime.planned_time import MANUAL_START_S, run_host
+from tilemesh.runtime.run_directory import RunDirectory
 
 
 def read_report(directory):
@@ -61,20 +63,15 @@ def test_bad_input_exits_2(arguments, message):
 
 
 def test_planned_mission_is_flown_collected_and_audited(scenario_path, tmp_path):
-    # Compiling the kernels in `node` would take most of the mission.
-    run_command("simulate", scenario_path, "--no-viewer", "--output", tmp_path / "warm-up")
     lines = [f"{host.address}:{host.base_port}\n" for host in create_hosts(1)]
     (tmp_path / "hosts").write_text("".join(lines))
     exit_code, output = run_command(
         *("plan", scenario_path, "--hosts", tmp_path / "hosts", "--output", tmp_path / "plan"),
-        *("--start-in", 0, "--set", "duration_s=40"),
+        *("--start-in", MANUAL_START_S, "--set", "duration_s=40"),
     )
     assert exit_code == 0, output
     assert "two replicas on one host" in output
-    _, output = run_command(
-        "node", "--config", tmp_path / "plan/configs/host-0.json", "--no-viewer"
-    )
-    assert "Ended at 40 s" in output
+    assert "Ended at 40 s" in run_host(RunDirectory(tmp_path / "plan"))
     _, output = run_command("collect", tmp_path / "plan", "--output", tmp_path / "run")
     report = read_report(tmp_path / "run")
     assert report["violations"] == []

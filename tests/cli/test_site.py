@@ -4,6 +4,7 @@ import pytest
 
 from testbed.cli.commands import run_command
 from testbed.runtime.fakes import create_hosts
+from testbed.runtime.planned_time import MANUAL_START_S, run_host
 from tilemesh.api import evaluate_mission, run_mission
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -32,13 +33,13 @@ def test_site_is_planned_and_its_nodes_invent_no_map(tmp_path, scenario_path):
     (host,) = create_hosts(1)
     (tmp_path / "hosts").write_text(f"{host.address}:{host.base_port}")
     plan_path, run_path = tmp_path / "plan", tmp_path / "run"
-    options = "--hosts", tmp_path / "hosts", "--output", plan_path, "--start-in", 10
+    options = "--hosts", tmp_path / "hosts", "--output", plan_path, "--start-in", MANUAL_START_S
     assert run_command("plan", scenario_path, *options)[0] == 0
     plan = RunDirectory(plan_path).read_plan()
     assert (plan.grid.origin, plan.grid.tile_count) == ((-4, 0, -3), 16)
     assert (plan.floor_levels_m, plan.entrance) == ((-3, 0), (0, 1, 1))
     assert (plan.navigation.mode, plan.replica_count) == ("explore", 3)
-    run_command("node", "--config", plan_path / "configs" / "host-0.json", "--no-viewer")
+    run_host(RunDirectory(plan_path))
     assert run_command("collect", plan_path, "--output", run_path)[0] == 0
     directory = RunDirectory(run_path)
     assert directory.read_run().violations == ()

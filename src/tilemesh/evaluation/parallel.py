@@ -1,6 +1,5 @@
 """An ordered parallel map over forked workers, which inherit the function and all that it reads."""
 
-import ctypes
 import gc
 import multiprocessing
 import os
@@ -13,12 +12,12 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 from typing import Any, Final, TypeVar
 
+from tilemesh.runtime.processes.process_tools import set_parent_death_signal
 from tilemesh.scenario.errors import ScenarioError
 
 Task = TypeVar("Task")
 Result = TypeVar("Result")
 
-_PR_SET_PDEATHSIG: Final = 1
 _CHUNKS_PER_WORKER: Final = 3
 _worker_function: Callable[[Any], Any]
 _worker_limit = ContextVar("worker_limit", default=sys.maxsize)
@@ -72,7 +71,7 @@ def map_in_workers(
 def bind_to_parent() -> None:
     """Ignore SIGINT, which the parent handles, and exit when the parent does, even by SIGKILL."""
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    set_parent_death_signal(signal.SIGKILL)
 
 
 def _set_function(function: Callable[[Any], Any]) -> None:

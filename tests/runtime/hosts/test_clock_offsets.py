@@ -57,7 +57,7 @@ def exchange_until_synchronized(radios):
             radio.exchange([], POSITIONS[radio.node_id])
         return abs(radios[0].get_time() - radios[1].get_time()) < OFFSET_S / 2
 
-    wait_until(exchange_once, 30)
+    wait_until(exchange_once)
 
 
 @pytest.mark.parametrize("offsets_s", [(0, OFFSET_S), (OFFSET_S, 0)], ids=["air", "client"])
@@ -74,7 +74,7 @@ def test_host_that_slept_catches_up_and_no_time_decreases(open_radio, offsets_s)
         events = radios[1].exchange([], POSITIONS[1])
         return any(isinstance(event, Reception) and event.t >= OFFSET_S for event in events)
 
-    wait_until(receive_frame, 30)
+    wait_until(receive_frame)
 
 
 def test_host_that_restarts_with_a_wrong_clock_takes_the_time_of_the_others(tmp_path):

@@ -43,7 +43,7 @@ def wait_for_broadcast(sender, receiver):
 
     send = Send(0, EVERY_NODE, os.urandom(8))
     commands = [send]
-    wait_until(exchange_once, 30)
+    wait_until(exchange_once)
 
 
 @pytest.fixture

@@ -43,8 +43,14 @@ def test_page_orders_withdraws_and_leaves_a_later_sortie_alone(open_page, tmp_pa
         assert tablet.fetch_json("flight-order")["flying_count"] > 0
 
         url = f"{swarm.endpoint.url}api/flight-order?timeout_s=0"
-        assert httpx.put(url, json={"order": "hover"}, trust_env=False).status_code == 422
-        assert httpx.put(url, json={"order": "return"}, trust_env=False).status_code == 202
+        assert (
+            httpx.put(url, json={"order": "hover"}, timeout=None, trust_env=False).status_code
+            == 422
+        )
+        assert (
+            httpx.put(url, json={"order": "return"}, timeout=None, trust_env=False).status_code
+            == 202
+        )
         fly_with_order("return", 50)
         expect(banner).to_contain_text("Recalled: 7 of 7 drones have confirmed")
 
@@ -60,11 +66,15 @@ def test_page_orders_withdraws_and_leaves_a_later_sortie_alone(open_page, tmp_pa
 
 def test_planned_flights_take_no_order(live_url):
     wait_until(lambda: is_serving(live_url))
-    response = httpx.put(f"{live_url}api/flight-order", json={"order": "land"}, trust_env=False)
+    response = httpx.put(
+        f"{live_url}api/flight-order", json={"order": "land"}, timeout=None, trust_env=False
+    )
     assert (response.status_code, "autopilots" in response.json()["detail"]) == (409, True)
 
 
 def test_finished_run_takes_no_order(run_directory):
     with serve_finished_run(run_directory) as url:
-        response = httpx.put(f"{url}api/flight-order", json={"order": "land"}, trust_env=False)
+        response = httpx.put(
+            f"{url}api/flight-order", json={"order": "land"}, timeout=None, trust_env=False
+        )
         assert (response.status_code, "finished" in response.json()["detail"]) == (409, True)

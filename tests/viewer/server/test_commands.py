@@ -93,7 +93,7 @@ def test_open_page_treats_a_simulation_of_the_same_seed_as_a_new_mission(browser
 
 def test_finished_runs_of_one_seed_have_different_mission_ids(finished_run_url, run_directory):
     def read_mission_id(url):
-        return httpx.get(f"{url}api/layout", trust_env=False).json()["mission_id"]
+        return httpx.get(f"{url}api/layout", timeout=None, trust_env=False).json()["mission_id"]
 
     with serve_finished_run(run_directory) as url:
         assert read_mission_id(url) != read_mission_id(finished_run_url)

@@ -2,8 +2,7 @@
 
 The calling process forks a supervisor, which forks the nodes. They form a process group of their
 own, so Ctrl-C reaches only the caller, which ends them in order. If the caller is killed the
-supervisor ends the nodes, and if the supervisor is killed the nodes end by themselves. A paused
-node cannot: it ends on the SIGHUP that the kernel sends to its newly orphaned process group.
+supervisor ends the nodes, and if the supervisor is killed the nodes end by themselves.
 """
 
 import contextlib

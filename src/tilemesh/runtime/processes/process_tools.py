@@ -1,11 +1,15 @@
 """Forking, and what the operating system reports about a process."""
 
+import ctypes
 import os
 import resource
 import sys
 import traceback
 from collections.abc import Callable
 from pathlib import Path
+from typing import Final
+
+_PR_SET_PDEATHSIG: Final = 1
 
 
 def fork_process(run: Callable[[], None]) -> int:
@@ -24,6 +28,11 @@ def fork_process(run: Callable[[], None]) -> int:
         os.write(2, traceback.format_exc().encode())
     finally:
         os._exit(exit_code)
+
+
+def set_parent_death_signal(signal_number: int) -> None:
+    """This process gets `signal_number` when its parent ends, even by SIGKILL."""
+    ctypes.CDLL(None).prctl(_PR_SET_PDEATHSIG, signal_number)
 
 
 def raise_open_file_limit() -> None:

@@ -39,7 +39,11 @@ from tilemesh.runtime.processes.clock import (
 )
 from tilemesh.runtime.processes.exchange import Exchange
 from tilemesh.runtime.processes.node_process import NodeProcess
-from tilemesh.runtime.processes.process_tools import fork_process, measure_pss
+from tilemesh.runtime.processes.process_tools import (
+    fork_process,
+    measure_pss,
+    set_parent_death_signal,
+)
 from tilemesh.runtime.records import EndReason, RunRecord
 from tilemesh.world.radio.links import LinkFault
 
@@ -154,6 +158,7 @@ class Supervisor:
         (connection, child_connection), seed = Pipe(), secrets.token_hex(8)
 
         def run_node() -> None:
+            set_parent_death_signal(signal.SIGCONT)  # A paused node then sees the closed pipe.
             connection.close()
             self._close_inherited_descriptors(node_id)
             get_time, is_durable = self._shared_time.get_time, self._shared_air is not None
