@@ -8,6 +8,7 @@ regardless. Shards lose all their members and are recovered, and no replica's di
 The other tablet is spared, so the last map must have every acknowledged delta once.
 """
 
+import math
 import random
 import sys
 from contextlib import ExitStack
@@ -37,12 +38,16 @@ FAULTY_NAME = "tablet-1"
 
 
 def draw_keys(generator):
-    faults = []
+    faults, on_s = [], generator.choice([0, 0, 500, 1020])
+    tablets = [{"entrance": 1, "start_s": on_s}]
     for start_s in START_TIMES_S:
-        kinds = ["crash", "wipe", "rollback", "out_of_range"] + ["destroy"] * (start_s > 0)
-        at_s = start_s + generator.uniform(1, RADIO_TIME_S + 40)
-        fault = {"kind": generator.choice(kinds), "at_s": at_s, "target": "tablet", "tablet": 1}
-        faults.append(fault | {"duration_s": generator.uniform(1, RADIO_TIME_S)})
+        kind = generator.choice(["crash", "wipe", "rollback", "out_of_range", "destroy"])
+        is_disk_fault = kind not in ("crash", "out_of_range")
+        at_s = start_s + generator.uniform(1, RADIO_TIME_S + 40 * is_disk_fault)
+        if on_s < at_s and (start_s or kind != "destroy"):
+            fault = {"kind": kind, "at_s": at_s, "target": "tablet", "tablet": 1}
+            faults.append(fault | {"duration_s": generator.uniform(1, RADIO_TIME_S)})
+            on_s = math.inf if kind == "destroy" else on_s
         if generator.random() < 0.5:
             at_s = start_s + generator.uniform(5, 20 if start_s == START_TIMES_S[-1] else 120)
             faults.append({"kind": "destroy", "target": "replicas", "count": 3, "at_s": at_s})
@@ -50,7 +55,7 @@ def draw_keys(generator):
     return {
         "duration_s": 3000,
         "faults": faults,
-        "tablets": [{"entrance": 1, "start_s": generator.choice([0, 0, 500, 1020])}],
+        "tablets": tablets,
         "sorties": list_sorties(START_TIMES_S[1:], entrances),
     }
 

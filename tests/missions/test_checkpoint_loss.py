@@ -23,14 +23,16 @@ from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.tablet.sortie_start import find_history_gaps
+from tilemesh.protocol.messages import RestoredView
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.lineage import rebuild_tile
 from tilemesh.replication.checkpoint.records import Chunk
-from tilemesh.runtime.archive_files import describe_damaged_history, read_checkpoint
+from tilemesh.runtime.archive_files import describe_damaged_history, read_archives, read_checkpoint
 from tilemesh.runtime.history_files import open_history
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.tablet_views import read_tablet_views
 
 WIPE = {"at_s": 1001, "kind": "wipe", "target": "tablet", "duration_s": 1}
 KEYS = {"duration_s": 1100, "sorties": list_sorties([1000], [0]), "faults": [WIPE]}
@@ -210,3 +212,27 @@ def test_deltas_are_offered_again_after_a_recovery(tmp_path, loss_s):
         simulate_incident(tmp_path, *overrides, options=options, **keys)
     assert any(get_epoch(row.version) % 32 for row in replay_run(tmp_path).applied)
     assert list_lacking_deltas(tmp_path) == []
+
+
+def list_merged_views(directory):
+    """Return the tile and the version of each view that the last sortie's logs have merged."""
+    archive = read_archives(directory, directory.read_current_plan())["tablet"]
+    commands = (entry.command for segment in archive.segments for entry in segment.entries)
+    return {(c.tile, c.base_version) for c in commands if isinstance(c, RestoredView)}
+
+
+def test_view_is_not_merged_while_another_tablet_has_its_deltas(tmp_path):
+    """Tablet 1 shows more than it has archived, and prepares the sortie all the same."""
+    outage = {"at_s": 25, "kind": "out_of_range", "target": "tablet", "tablet": 1}
+    keys = {
+        "duration_s": 1060,
+        "tablets": [{"entrance": 1}],
+        "sorties": list_sorties([1000], [1]),
+        "faults": [outage | {"duration_s": 200}],
+    }
+    with patch_landings(None), patch_preparing_tablet():
+        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, "swarm.radio_time_s=160", **keys)
+    assert list_merged_views(directory) == set()
+    assert audit_run(tmp_path).violations == []
+    views = read_tablet_views(directory, name="tablet-1").views
+    assert all({view.tile: get_epoch(view.version) for view in views}.values())

@@ -302,6 +302,29 @@ def test_restored_view_is_never_verified():
     assert read_values(merge_verdicts(state, create_verdicts(Verdict.FLAT, 60))).all()
 
 
+@pytest.mark.parametrize(
+    ("held", "viewed", "expected"),
+    [
+        (Verdict.FLAT, Verdict.FLAT, Verdict.FLAT),
+        (Verdict.LOW, Verdict.FLAT, Verdict.LOW),
+        (Verdict.FLAT, Verdict.LOW, Verdict.UNVERIFIED),
+        (Verdict.FLAT, Verdict.UNVERIFIED, Verdict.UNVERIFIED),
+        (Verdict.UNVERIFIED, Verdict.FLAT, Verdict.UNVERIFIED),
+        (Verdict.FLAT, Verdict.DROP, Verdict.DROP),
+        (Verdict.BARRIER, Verdict.FLAT, Verdict.BARRIER),
+    ],
+)
+def test_restored_view_keeps_only_the_verdicts_that_it_confirms(held, viewed, expected):
+    kept = merge_verdicts(map_floor(), create_verdicts(held, 20))
+    view = MODEL.build_view(merge_verdicts(map_floor(), create_verdicts(viewed, 25)), Quality.FULL)
+    state = MODEL.merge_view(kept, kept, view, is_newer=True, observed_s=40, compares_verdicts=True)
+    assert (read_values(state) == expected).all()
+    restored = merge_verdicts(state, create_verdicts(Verdict.FLAT, 30))
+    is_open = viewed == Verdict.FLAT
+    assert (read_values(restored) == (Verdict.FLAT if is_open else expected)).all()
+    assert (read_values(merge_verdicts(state, create_verdicts(Verdict.FLAT, 60))) == 1).all()
+
+
 def test_lost_verification_is_worth_more_to_a_reader_than_new_one():
     verified = merge_verdicts(map_floor(), create_verdicts(Verdict.FLAT, 20))
     barred = merge_verdicts(verified, create_verdicts(Verdict.BARRIER, 30))

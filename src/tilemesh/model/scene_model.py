@@ -33,7 +33,6 @@ from tilemesh.model.field import (
     views,
 )
 from tilemesh.model.field.cell_sets import (
-    ALL_CELLS,
     CellSet,
     convert_to_mask,
     create_cell_set,
@@ -284,8 +283,12 @@ class SceneModel:
         *,
         is_newer: bool,
         observed_s: int | None = None,
+        compares_verdicts: bool = False,
     ) -> TileState:
-        """Return `state` with the difference of `view` from `ancestor`, an earlier `state`."""
+        """Return `state` with the difference of `view` from `ancestor`, an earlier `state`.
+
+        Without `compares_verdicts`, the whole tile is unverified, as logs of earlier releases need.
+        """
         geometry = self._build_geometry(ancestor, Quality.EVIDENCE)
         base = TileView(Quality.EVIDENCE, geometry, thin_cells=ancestor.thin_cells)
         state, keys, codes, times = self._ordering.convert_view(
@@ -302,9 +305,9 @@ class SceneModel:
         state = self._update_findings(state, delta._replace(findings=findings))
         if not self._has_verification:
             return state
-        # The view's lost deltas may have contradicted any verdict, and its own have no ticks.
-        self._charge_operations(layer.MERGE_OPERATIONS)
-        records = layer.clear_cells(state.verification, ALL_CELLS, state.restored_tick + 1)
+        self._charge_operations(2 * layer.MERGE_OPERATIONS)
+        values = layer.unpack_values(view.verification if compares_verdicts else b"")
+        records = layer.merge_view_values(state.verification, values, state.restored_tick + 1)
         return replace(state, verification=records)
 
     def _update_findings(self, state: TileState, delta: DecodedDelta) -> TileState:

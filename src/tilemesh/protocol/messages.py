@@ -145,6 +145,8 @@ class RestoredView(Submit, frozen=True, tag=10):
     """The time of the view's newest evidence."""
     is_from_replica: bool = False
     """The view is of a replica's stored tile, and not one that the tablet has read."""
+    compares_verdicts: bool = False
+    """See `SceneModel.merge_view`. Only the logs of earlier releases lack it."""
 
 
 Restored = RestoredDelta | RestoredView

@@ -153,7 +153,10 @@ class RunDirectory:
                 "elsewhere, and copy the planned one to this host again"
             )
         paths = takewhile(Path.exists, map(self._get_plan_path, count(1)))
-        return join_plans([plan, *map(_read_later_plan, paths)])
+        plans = [plan]
+        for later_path in paths:
+            plans.append(_read_later_plan(later_path, plans))
+        return join_plans(plans)
 
     def read_current_plan(self) -> MissionPlan:
         """Return the plan that nodes fly now: that of the last logs, with the joined sorties."""
@@ -209,14 +212,18 @@ class RunDirectory:
         return list({record.boot: record for record in self.read_telemetry(name)}.values())
 
 
-def _read_later_plan(path: Path) -> MissionPlan:
+def _read_later_plan(path: Path, earlier_plans: list[MissionPlan]) -> MissionPlan:
+    """A plan of version 5 may lack `earlier_numbers`."""
     plan = read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION)
     if plan.sortie.manifest and zlib.crc32(plan.sortie.manifest) != plan.sortie.checkpoint_digest:
         raise ScenarioError(
             f"{path} is damaged: its manifest does not match its checkpoint_digest. Copy it again "
             "from another tablet, or from the sortie's directory"
         )
-    return plan
+    sorties = (earlier.sortie for earlier in earlier_plans)
+    numbers = plan.sortie.earlier_numbers or tuple(s.number for s in sorties if s.has_logs)
+    sortie = msgspec.structs.replace(plan.sortie, earlier_numbers=numbers)
+    return msgspec.structs.replace(plan, sortie=sortie)
 
 
 def _upgrade_plan(path: Path) -> dict[str, Any]:

@@ -152,3 +152,23 @@ def test_segments_that_a_killed_writer_has_not_synced_are_synced_on_opening():
     with mock.patch.object(file, "sync") as sync:
         assert open_archive(file, MISSION_ID).trees[0].end.index == 2
     sync.assert_called_once()
+
+
+def test_log_stays_closed_if_a_later_leader_adds_an_empty_entry():
+    log = create_log(1, 1)
+    archive, _ = write_archive(log)
+    assert archive.list_open_shards([0]) == [0]
+    archive.add_segment(create_segment(log, 2, 2, is_final=True))
+    archive.add_segment(create_segment([*log, Entry(2, None)], 2, 3))
+    assert archive.list_open_shards([0]) == []
+
+
+def test_every_damaged_byte_is_reported_until_a_writer_has_repaired_it():
+    archive, file = write_archive(create_log(1, 1, 1, 1))
+    for offset in range(len(file.data)):
+        damaged = FakeFile(file.data)
+        damaged.data[offset] ^= 1
+        assert open_archive(damaged, MISSION_ID).has_unreadable_bytes
+    file.data[30] ^= 1
+    archive.repair_file()
+    assert not open_archive(file, MISSION_ID).has_unreadable_bytes

@@ -164,7 +164,12 @@ class TileReplay:
         view = model.decode_view(submit.payload, quality)
         is_newer = has_epoch and base_version > end_version
         return model.merge_view(
-            state, self.states[end_version], view, is_newer=is_newer, observed_s=submit.observed_s
+            state,
+            self.states[end_version],
+            view,
+            is_newer=is_newer,
+            observed_s=submit.observed_s,
+            compares_verdicts=submit.compares_verdicts,
         )
 
 

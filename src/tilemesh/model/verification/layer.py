@@ -109,6 +109,20 @@ def clear_cells(records: bytes, cells: CellSet, tick: int) -> bytes:
     return _clear_pixels(records, is_cleared, tick)
 
 
+def merge_view_values(records: bytes, view_values: Bytes, tick: int) -> bytes:
+    """Return `records` with the verdicts of a view, whose evidence is of `tick` at the latest.
+
+    They have no ticks of their own, so they verify nothing. They unverify every pixel on which they
+    are less favourable, and add their hazards.
+    """
+    values, ticks = _expand_records(records)
+    is_cleared = (view_values == Verdict.UNVERIFIED) | (view_values > values.clip(Verdict.FLAT))
+    is_cleared &= (values <= Verdict.LOW) & (ticks <= tick)
+    values[is_cleared], ticks[is_cleared] = Verdict.UNVERIFIED, tick
+    hazards = view_values * (view_values > Verdict.LOW)
+    return merge_verdicts(_pack_records(values, ticks), Verdicts(hazards, tick, tick))
+
+
 def clear_patches(records: bytes, is_removed: NDArray[np.bool_], tick: int) -> bytes:
     """As `clear_cells`, for the patches of floor that are marked by (cell, patch)."""
     return _clear_pixels(records, convert_patches(is_removed), tick)

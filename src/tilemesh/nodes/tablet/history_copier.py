@@ -35,6 +35,8 @@ from tilemesh.replication.checkpoint.store import MAX_RECORD_BYTES
 _MIN_TIMEOUT_S: Final = 4.0
 _MAX_ATTEMPT_COUNT: Final = 6
 _QUERY_INTERVAL_S: Final = 30.0
+_ROUTE_TIMEOUT_S: Final = 45.0
+"""From a launch or a boot, until the relays have connected the tablets."""
 _SEGMENT_BYTES: Final = 3000
 """A segment takes no further entry once its payloads have this size."""
 
@@ -54,6 +56,7 @@ class HistoryCopier:
         """Of this tablet's sorties, each with the count of segments that it covers."""
         self._timers = RequestTimers(context.mesh, _MIN_TIMEOUT_S)
         self._retries = RetrySchedule(self._timers)
+        self._first_poll_at = math.inf
         self._job: _Job | None = None
         self._request: HistoryRequest | None = None
         self._peer_id, self._has_seen_radios_end = 0, False
@@ -67,6 +70,14 @@ class HistoryCopier:
     @property
     def is_copying(self) -> bool:
         return self._request is not None and self._request.query is not None
+
+    def awaits_logs(self, now: float) -> bool:
+        """Return whether a tablet that has a route, or may soon get one, has yet to be compared."""
+        sortie, get_cost = self._context.plan.sortie, self._context.mesh.estimate_cost
+        self._first_poll_at = min(self._first_poll_at, now)
+        is_early = now < max(self._first_poll_at, sortie.start_s) + _ROUTE_TIMEOUT_S
+        peer_ids = (n for n, count in self._compared_counts.items() if count < sortie.number)
+        return any(is_early or get_cost(n) < math.inf for n in peer_ids)
 
     def list_differing_sorties(self) -> set[int]:
         """Return those of which another tablet may have more."""

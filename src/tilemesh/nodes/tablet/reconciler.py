@@ -72,6 +72,8 @@ class Reconciler:
         self._resumed_times: dict[int, float] = {}
         """By shard."""
         self._restored_at = -math.inf
+        self._awaits_logs = True
+        """Another tablet may have the deltas of a held view, which is better than its merge."""
         self.deferred_tiles: set[int] = set()
 
     @property
@@ -100,12 +102,15 @@ class Reconciler:
         )
 
     def defer_view(self, coded: CodedView) -> bool | None:
-        """Return whether `coded` may lack what the held view has, or None if no archive says."""
-        tile, held = coded.tile, self._views.get_name(coded.tile)
-        if held is None or get_epoch(held.version) >= self._context.plan.sortie.first_epoch:
+        """Return whether `coded` may lack what the held view has, or None if no archive says.
+
+        The held view is then merged. That is the last resort, since a view has no evidence times.
+        """
+        tile, held, epoch = coded.tile, self._views.get_name(coded.tile), get_epoch(coded.version)
+        if held is None or get_epoch(held.version) >= epoch or not self._has_history(tile):
             return None
         state = self._shard_states[self._context.placement.tile_shards[tile]]
-        if self._is_pending(tile) or get_epoch(coded.version) > state.epoch:
+        if self._is_pending(tile) or epoch > state.epoch:
             self.deferred_tiles.add(tile)
             return True
         min_version = self._min_versions.get(tile)
@@ -140,19 +145,33 @@ class Reconciler:
 
     def poll(self, now: float, has_spare_air_time: bool) -> None:
         may_copy = has_spare_air_time or now >= compute_half_time(self._context.plan)
-        if may_copy:
+        if may_copy or (self._awaits_logs and self.deferred_tiles):
             self._copier.poll(now)
         with suppress(sqlite3.Error):  # The next call tries again.
             self._scrubber.poll(now)
         with suppress(sqlite3.Error):
             self._fetch_starts(now, may_copy)
         with suppress(sqlite3.Error):
-            self._queue_changed_tiles()
+            self._queue_changed_tiles(now)
             self._compare_due_tiles()
         self._restorer.poll(now)
 
+    def _has_history(self, tile: int) -> bool:
+        sortie = self._context.plan.sortie.number
+        with suppress(sqlite3.Error):
+            return bool(sortie or self._history.get_logs(sortie, tile))
+        return False
+
     def _is_pending(self, tile: int) -> bool:
-        return tile in self._due_tiles or tile in self._restorer.pending_counts
+        """Return whether the deltas of the held view may yet be found, or are being restored."""
+        if tile in self._due_tiles:
+            return True
+        is_restoring = tile in self._restorer.pending_counts
+        if tile in self._min_versions:
+            return is_restoring
+        held, first_epoch = self._views.get_name(tile), self._context.plan.sortie.first_epoch
+        is_earlier = held is not None and get_epoch(held.version) < first_epoch
+        return is_earlier and (is_restoring or self._awaits_logs)
 
     def _fetch_starts(self, now: float, may_copy: bool) -> None:
         """Those that acknowledgements wait for need no spare air time."""
@@ -167,16 +186,21 @@ class Reconciler:
         if may_copy or urgent_tiles:
             checkpoint.poll(now)
 
-    def _queue_changed_tiles(self) -> None:
+    def _queue_changed_tiles(self, now: float) -> None:
         history, plan = self._history, self._context.plan
         if not self._copier.is_copying:
             self._due_tiles |= dict.fromkeys(history.pop_changed_tiles())
+            self._awaits_logs = self._copier.awaits_logs(now)
+        self._awaits_logs &= now < compute_half_time(plan)
         for shard, state in self._shard_states.items():
             if (new_state := self._read_shard_state(shard)) != state:
                 self._shard_states[shard] = new_state
                 self._restorer.clear_shard(shard)
+                tiles = self._context.placement.get_tiles(shard)
+                for tile in tiles if new_state.epoch != state.epoch else ():
+                    self._min_versions.pop(tile, None)
                 if plan.sortie.number or new_state.epoch:
-                    self._due_tiles |= dict.fromkeys(self._context.placement.get_tiles(shard))
+                    self._due_tiles |= dict.fromkeys(tiles)
 
     def _read_shard_state(self, shard: int) -> _ShardState:
         sortie = self._context.plan.sortie
@@ -194,7 +218,7 @@ class Reconciler:
 
     def _compare_tile(self, tile: int) -> None:
         """A held view that the tile will then include needs no merge."""
-        shard, sortie = self._context.placement.tile_shards[tile], self._context.plan.sortie
+        shard = self._context.placement.tile_shards[tile]
         epoch, offered_ids = self._shard_states[shard].epoch, self._restorer.get_offered_ids(shard)
         missing = list_missing_deltas(self._history, tile, epoch, offered_ids)
         for source_epoch, delta in missing.deltas:
@@ -203,7 +227,7 @@ class Reconciler:
         if not missing.is_complete:
             self._uncertain_tiles.add(tile)
         held = self._views.get_name(tile)
-        if held is None or get_epoch(held.version) >= sortie.first_epoch:
+        if held is None or get_epoch(held.version) >= epoch:
             return
         if includes_view(self._history, tile, held, with_archives=True):
             self._min_versions.setdefault(tile, 0)

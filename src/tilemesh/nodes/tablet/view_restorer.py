@@ -84,7 +84,15 @@ class ViewRestorer:
         version, observed_s = held.name.version, self._observed_s.get(tile)
         delta_id, model_hash = DeltaId(TABLET_ID, tile, version), self._context.model.model_hash
         queue.commands[tile] = RestoredView(
-            delta_id, tile, version, held.name.quality, 0, model_hash, held.data, observed_s
+            delta_id,
+            tile,
+            version,
+            held.name.quality,
+            0,
+            model_hash,
+            held.data,
+            observed_s,
+            compares_verdicts=True,
         )
         return True
 

@@ -35,6 +35,15 @@ class LogTree:
         """Of the current log: the one with the latest term."""
         return max(self._leaves)
 
+    @property
+    def is_closed(self) -> bool:
+        """Whether it has every delta of the shard. Later terms may have added empty entries."""
+        return bool(self._final_positions)
+
+    @property
+    def has_orphans(self) -> bool:
+        return bool(self._orphans)
+
     def has_position(self, position: LogPosition) -> bool:
         return position == LOG_START or position in self._nodes
 

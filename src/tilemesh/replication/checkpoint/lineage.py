@@ -80,7 +80,7 @@ def list_missing_deltas(
 
 
 def includes_view(history: SiteHistory, tile: int, view: ViewId, *, with_archives: bool) -> bool:
-    """Return whether the tile's start has all deltas of `view`, which is of an earlier sortie.
+    """Return whether the tile's start has all deltas of `view`, which is of an earlier epoch.
 
     `with_archives` also counts the deltas that this tablet can restore.
     """

@@ -109,4 +109,5 @@ class GapCloser:
             data,
             observed_s,
             is_from_replica=True,
+            compares_verdicts=True,
         )

@@ -70,5 +70,10 @@ def _merge_view(
         return state
     view = model.decode_view(submit.payload, submit.base_quality)
     return model.merge_view(
-        state, kept_state, view, is_newer=lost_count > 0, observed_s=submit.observed_s
+        state,
+        kept_state,
+        view,
+        is_newer=lost_count > 0,
+        observed_s=submit.observed_s,
+        compares_verdicts=submit.compares_verdicts,
     )
