@@ -3,6 +3,7 @@
 import shutil
 import struct
 from collections import Counter
+from contextlib import closing
 from unittest import mock
 
 import pytest
@@ -23,6 +24,7 @@ from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.tablet.sortie_start import find_history_gaps
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import RestoredView
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
@@ -154,6 +156,7 @@ def test_new_tablet_names_the_sortie_whose_logs_it_lacks(tmp_path):
         "archive"
     ]
     assert (archive["is_complete"], archive["missing_sorties"]) == (False, [0])
+    assert archive["is_only_copy"]
 
 
 def test_sortie_is_prepared_on_the_tablet_that_lacks_nothing(tmp_path):
@@ -236,3 +239,7 @@ def test_view_is_not_merged_while_another_tablet_has_its_deltas(tmp_path):
     assert audit_run(tmp_path).violations == []
     views = read_tablet_views(directory, name="tablet-1").views
     assert all({view.tile: get_epoch(view.version) for view in views}.values())
+    with closing(directory.open_database("tablet-1")) as database:
+        statuses = [TabletStore(database).read_status(t) for t in range(1001, 1061)]
+    assert any(status.superseded_versions for status in statuses)
+    assert not statuses[-1].superseded_versions

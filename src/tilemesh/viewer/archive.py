@@ -29,6 +29,22 @@ _NO_INODE: Final = -1
 """Makes each read try to open the file in place of its copy."""
 
 
+class SupersededView(StoredView):
+    """Its floor counts as unverified: it lacks a saved delta, or all of a later epoch.
+
+    It differs from the same `StoredView`, since caches have views as their keys.
+    """
+
+    __slots__ = ()
+    __hash__ = StoredView.__hash__
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, SupersededView) and super().__eq__(other)
+
+    def __ne__(self, other: object) -> bool:
+        return not self == other
+
+
 @dataclass(frozen=True)
 class Snapshot:
     """What the tablet held at one mission time."""
@@ -108,6 +124,17 @@ def find_tablet_directory(run_directory: Path, tablet: int | None = None) -> Pat
     return path.parent
 
 
+def _mark_superseded_views(
+    views: dict[int, StoredView], status: SwarmStatus | None
+) -> dict[int, StoredView]:
+    if status is None:
+        return views
+    versions = status.superseded_versions.items()
+    tiles = [tile for tile, version in versions if tile in views and views[tile].version == version]
+    tiles += views.keys() & status.incomplete_tiles
+    return views | {tile: SupersededView(*views[tile]) for tile in tiles} if tiles else views
+
+
 def _has_stale_markers(status: SwarmStatus) -> bool:
     """No tablet saves a marker after the closing time."""
     end_s = min(status.t, status.archive.closing_s if status.archive else math.inf)
@@ -181,7 +208,7 @@ class MapArchive:
             self._apply_views(bisect.bisect_right(self._views, at_s, key=lambda view: view.t))
             return Snapshot(
                 min(at_s, end_s),
-                self._newest_views,
+                _mark_superseded_views(self._newest_views, status),
                 status,
                 is_fetching_markers=bool(last_status and end_s < last_status.marker_deadline_s),
                 has_stale_markers=self.lacks_other_markers

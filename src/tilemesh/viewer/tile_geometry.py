@@ -13,6 +13,7 @@ from tilemesh.model.surface.extraction import Surface
 from tilemesh.model.verification import layer as verification
 from tilemesh.nodes.tablet.store import StoredView
 from tilemesh.protocol.geometry import CELL_FREE, TILE_CELLS, TileGrid
+from tilemesh.viewer.archive import SupersededView
 
 PIXELS_PER_CELL: Final = verification.PIXELS_PER_CELL
 """Vertical probe lines per cell, along x and along y. Floor plans have one pixel per line."""
@@ -56,6 +57,8 @@ def decode_tile(grid: TileGrid, stored: StoredView) -> TileGeometry:
     rasterize_crossings(local, np.ascontiguousarray(surface.faces), view.cells, crossings)
     evidence_m2 = float(view.evidence) * (grid.cell_m / _NOMINAL_CELL_M) ** 2
     verdicts = verification.unpack_values(view.verification)
+    if isinstance(stored, SupersededView):
+        verdicts = verdicts * ~verification.mark_verified(verdicts)
     return TileGeometry(view.cells, crossings, surface, evidence_m2, verdicts)
 
 

@@ -63,6 +63,10 @@ class FeedReceiver:
             f.status and f.is_synced and not f.status.pending_count for f in self.feeds.values()
         )
 
+    def get_epoch(self, tile: int) -> int:
+        """Return the latest epoch of the tile's shard that this tablet has held or heard of."""
+        return self._epochs[self._context.placement.tile_shards[tile]]
+
     def start_resync(self, now: float) -> None:
         """Another boot may have served newer views, so only a new confirmation counts."""
         self.nonce = self._context.platform.random.getrandbits(32)

@@ -71,13 +71,16 @@ class HistoryCopier:
     def is_copying(self) -> bool:
         return self._request is not None and self._request.query is not None
 
+    def list_connected_tablets(self) -> list[int]:
+        return [n for n in self._query_times if self._context.mesh.estimate_cost(n) < math.inf]
+
     def awaits_logs(self, now: float) -> bool:
         """Return whether a tablet that has a route, or may soon get one, has yet to be compared."""
-        sortie, get_cost = self._context.plan.sortie, self._context.mesh.estimate_cost
+        sortie, connected_ids = self._context.plan.sortie, self.list_connected_tablets()
         self._first_poll_at = min(self._first_poll_at, now)
         is_early = now < max(self._first_poll_at, sortie.start_s) + _ROUTE_TIMEOUT_S
         peer_ids = (n for n, count in self._compared_counts.items() if count < sortie.number)
-        return any(is_early or get_cost(n) < math.inf for n in peer_ids)
+        return any(is_early or n in connected_ids for n in peer_ids)
 
     def list_differing_sorties(self) -> set[int]:
         """Return those of which another tablet may have more."""
@@ -120,11 +123,9 @@ class HistoryCopier:
         return self._context.plan.sortie.number + (now >= self._context.plan.radio_end_s)
 
     def _start_job(self, now: float) -> None:
-        get_cost = self._context.mesh.estimate_cost
-        due_ids = (n for n, due_at in self._query_times.items() if now >= due_at)
-        peer_ids = [n for n in due_ids if get_cost(n) < math.inf]
+        peer_ids = [n for n in self.list_connected_tablets() if now >= self._query_times[n]]
         if peer_ids and (sortie_count := self._count_ended_sorties(now)):
-            self._peer_id = min(peer_ids, key=get_cost)
+            self._peer_id = min(peer_ids, key=self._context.mesh.estimate_cost)
             self._job, self._retries = self._copy_history(sortie_count), RetrySchedule(self._timers)
             self._resume_job(now, None)
 

@@ -37,6 +37,7 @@ from tilemesh.nodes.view_cache import CachedView, ViewCache, record_read
 from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
+from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.archive.messages import ArchiveReply
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
@@ -121,6 +122,7 @@ class Tablet(MeshNode):
             name = ViewId(row.version, row.digest, row.quality)
             self._views.store_entry(row.tile, CachedView(name, row.data))
         self._feed = FeedReceiver(context, self._directory, self._views, now, stored_status)
+        self._superseded_versions = stored_status.superseded_versions if stored_status else {}
         self._times = TileTimes(plan.grid.tile_count, stored_status)
         stored_at = stored_status.t if stored_status else -math.inf
         rows = self._store.newest_views.values()
@@ -380,6 +382,22 @@ class Tablet(MeshNode):
     def _record_view(self, tile: int, view: TileView) -> None:
         """Let a subclass follow the stored views."""
 
+    def _update_superseded_versions(self, outdated_tiles: set[int]) -> None:
+        """Such a view may be hours older than its successor, unlike one that is on its way."""
+        held = {
+            tile: self._get_version(tile) for tile in {*outdated_tiles, *self._superseded_versions}
+        }
+        self._superseded_versions = {
+            tile: version
+            for tile, version in sorted(held.items())
+            if self._superseded_versions.get(tile) == version
+            or (
+                tile in outdated_tiles
+                and version
+                and get_epoch(version) < self._feed.get_epoch(tile)
+            )
+        }
+
     def _store_status(self, now: float) -> None:
         self._status_s = now + _STATUS_INTERVAL_S
         feeds = self._feed.feeds
@@ -390,12 +408,14 @@ class Tablet(MeshNode):
             for shard, feed in feeds.items()
         )
         outdated_tiles = {tile for feed in feeds.values() for tile in feed.outdated_tiles}
-        outdated_tiles |= self._reconciler.list_outdated_tiles()
+        outdated_tiles.update(self._reconciler.deferred_tiles, self._restorer.list_deferred_tiles())
+        self._update_superseded_versions(outdated_tiles)
+        incomplete_tiles = self._reconciler.list_incomplete_tiles()
         self._store.append_status(
             SwarmStatus(
                 now,
                 [feed.contact_at if feed else None for feed in shards],
-                sorted(outdated_tiles.union(self._restorer.list_deferred_tiles())),
+                sorted(outdated_tiles.union(self._superseded_versions, incomplete_tiles)),
                 list(self._contacts.positions.values()),
                 self._contacts.floor_contact_s,
                 [stall for stall in stalls if stall],
@@ -421,6 +441,8 @@ class Tablet(MeshNode):
                 flight_order=self._mesh.get_shared_value(),
                 people=list(self._people.candidates),
                 archive=self._get_archive_status(),
+                superseded_versions=self._superseded_versions,
+                incomplete_tiles=incomplete_tiles,
             )
         )
         if self._store.status:

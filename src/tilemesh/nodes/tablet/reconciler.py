@@ -22,7 +22,7 @@ from tilemesh.nodes.tablet.store import ArchiveStatus
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.messages import CodedView
 from tilemesh.protocol.versions import get_epoch
-from tilemesh.replication.archive.deadline import compute_half_time
+from tilemesh.replication.archive.deadline import compute_closing_time, compute_half_time
 from tilemesh.replication.archive.messages import LogPosition
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
@@ -72,6 +72,8 @@ class Reconciler:
         self._resumed_times: dict[int, float] = {}
         """By shard."""
         self._restored_at = -math.inf
+        self._has_heard_other_tablet = False
+        """At the last poll, or at any since the closing time."""
         self._awaits_logs = True
         """Another tablet may have the deltas of a held view, which is better than its merge."""
         self.deferred_tiles: set[int] = set()
@@ -81,9 +83,9 @@ class Reconciler:
         has_deltas = self._restorer.pending_counts or self._due_tiles
         return not (has_deltas or self._checkpoint.missing_tiles or self._copier.is_copying)
 
-    def list_outdated_tiles(self) -> set[int]:
-        """Return those whose views are deferred, or may lack an archived delta."""
-        return self.deferred_tiles | self._restorer.pending_counts.keys()
+    def list_incomplete_tiles(self) -> list[int]:
+        """Return those to which archived deltas have yet to be restored."""
+        return sorted(self._restorer.pending_counts)
 
     def add_missing_history(self, status: ArchiveStatus) -> ArchiveStatus:
         """Return `status`, which is of the present logs, with what else the disk lacks."""
@@ -99,6 +101,7 @@ class Reconciler:
             is_complete=status.is_complete and not (tiles or sorties),
             missing_sorties=sorties,
             missing_tiles=tiles,
+            is_only_copy=not self._has_heard_other_tablet,
         )
 
     def defer_view(self, coded: CodedView) -> bool | None:
@@ -144,6 +147,8 @@ class Reconciler:
                 self._min_versions[tile] = max(version, self._min_versions[tile])
 
     def poll(self, now: float, has_spare_air_time: bool) -> None:
+        self._has_heard_other_tablet &= now >= compute_closing_time(self._context.plan)
+        self._has_heard_other_tablet |= bool(self._copier.list_connected_tablets())
         may_copy = has_spare_air_time or now >= compute_half_time(self._context.plan)
         if may_copy or (self._awaits_logs and self.deferred_tiles):
             self._copier.poll(now)

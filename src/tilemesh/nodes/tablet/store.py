@@ -174,6 +174,7 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     failure: str | None
     missing_sorties: list[int] = []
     missing_tiles: list[int] = []
+    is_only_copy: bool = False
 
 
 class SwarmStatus(msgspec.Struct, frozen=True):
@@ -224,6 +225,10 @@ class SwarmStatus(msgspec.Struct, frozen=True):
     """Of the logs, to whose shards and drones it refers."""
     unmeasured_outage_at: float | None = None
     """The end of the last outage that no clock has measured. Earlier times may be too late."""
+    superseded_versions: dict[int, int] = {}
+    """By tile, a held version of which a later epoch has a successor that the tablet lacks."""
+    incomplete_tiles: list[int] = []
+    """Those that lack an archived delta."""
 
     def enter_sortie(self, layout: MapLayout, shard_count: int) -> "SwarmStatus":
         """Of an earlier sortie's status, keep only what is about the map."""
@@ -239,6 +244,7 @@ class SwarmStatus(msgspec.Struct, frozen=True):
             tile_times=self.tile_times,
             people=self.people,
             unmeasured_outage_at=self.unmeasured_outage_at,
+            superseded_versions=self.superseded_versions,
             sortie_number=layout.sortie_number,
         )
 
