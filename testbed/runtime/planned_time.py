@@ -16,24 +16,16 @@ from tilemesh.runtime.processes import supervisor
 MANUAL_START_S = 86_400
 """With this `--start-in`, only `launch_mission` starts the mission."""
 _LOCKSTEP_TIMEOUT_S = 600
+_TIMEOUT_NAMES = {"MAX_LAG_S", "_MAX_WAIT_LAG_S", "SILENCE_TIMEOUT_S", "_CLOCK_TIMEOUT_S"}
 
 
 @contextmanager
-def keep_hosts_in_lockstep(joined_path):
-    """Hosts that are forked in the block wait for each other, and never skip time.
-
-    One that joins another's air creates `joined_path`.
-    """
-
-    def record_change(air, remote, index):
-        change_air(air, remote, index)
-        joined_path.touch()
-
-    change_air = shared_air.SharedAir._change_air
+def keep_hosts_in_lockstep():
+    """Hosts that are forked in the block wait for each other, and never skip time."""
     with ExitStack() as stack:
-        stack.enter_context(mock.patch.object(shared_air.SharedAir, "_change_air", record_change))
+        stack.enter_context(mock.patch.object(supervisor.Supervisor, "_skip_to_clock"))
         for module in (supervisor, shared_air, air_server):
-            for name in vars(module).keys() & {"MAX_LAG_S", "_MAX_WAIT_LAG_S", "SILENCE_TIMEOUT_S"}:
+            for name in vars(module).keys() & _TIMEOUT_NAMES:
                 stack.enter_context(mock.patch.object(module, name, _LOCKSTEP_TIMEOUT_S))
         yield
 

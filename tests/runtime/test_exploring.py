@@ -16,9 +16,8 @@ from testbed.runtime.fakes import (
     create_sender,
     create_world,
     run_fake_mission,
-    wait_until,
 )
-from testbed.runtime.planned_time import MANUAL_START_S, keep_hosts_in_lockstep, launch_mission
+from testbed.runtime.planned_time import keep_hosts_in_lockstep
 from testbed.runtime.worlds import START, create_exploring_world
 from tilemesh.evaluation.trajectories import write_trajectories
 from tilemesh.protocol.radio import EVERY_NODE
@@ -27,7 +26,6 @@ from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.processes.process_tools import fork_process
 from tilemesh.runtime.processes.warm_up import warm_kernels
-from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 
 FAR_AWAY = (6.0, -100.0, 4.5)
@@ -36,13 +34,11 @@ FAR_AWAY = (6.0, -100.0, 4.5)
 def run_on_two_hosts(path, nodes, world):
     options = create_options(nodes, speed=2)
     warm_kernels(Mission(world, world.create_mission_plan(b""), path, options))
-    plan_deployment(world, create_hosts(2), path / "plan", MANUAL_START_S, options)
+    plan_deployment(world, create_hosts(2), path / "plan", 2, options)
     copies = [shutil.copytree(path / "plan", path / f"copy-{index}") for index in range(2)]
     paths = [copy / "configs" / f"host-{index}.json" for index, copy in enumerate(copies)]
-    with keep_hosts_in_lockstep(path / "joined"):
+    with keep_hosts_in_lockstep():
         process_ids = [fork_process(partial(run_config, item, world, options)) for item in paths]
-    wait_until((path / "joined").exists)
-    launch_mission(RunDirectory(copies[0]))
     assert [os.waitpid(process_id, 0)[1] for process_id in process_ids] == [0, 0]
     collect_run(copies, path / "run")
     return FinishedRun(path / "run")
