@@ -280,6 +280,7 @@ def test_one_tap_decides_and_the_rows_stay_in_order(swarm, open_page, viewport):
         lambda: swarm.advance_to(swarm.t + 1) or tablet.fetch_json("findings")[-1]["is_saved"]
     )
     expect(row).not_to_contain_text("have not saved")
+    tablet.page.wait_for_timeout(500)  # No double tap.
     button.tap()
     expect(row).to_contain_text("Not reviewed")
 

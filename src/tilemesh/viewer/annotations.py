@@ -240,8 +240,7 @@ class AnnotationStore:
         return [msgspec.convert(record, PriorityRegion) for record in records if record]
 
     def is_priority_region_saved(self) -> bool:
-        content = self._file.read_content()
-        return content.registers.get_siblings(REGION_KEY).keys() <= self._get_saved_ids(content)
+        return self._is_register_saved(REGION_KEY)
 
     def write_priority_region(self, region: PriorityRegion | None, cleared_at: float = 0) -> Write:
         """`cleared_at` is the mission time, if `region` is None."""
@@ -254,6 +253,9 @@ class AnnotationStore:
 
     def read_georeference_time(self) -> float | None:
         return find_change_time(self._file.read_content().registers)
+
+    def is_georeference_saved(self) -> bool:
+        return self._is_register_saved(SITE_KEY)
 
     def write_georeference(self, t: float, georeference: Georeference | None) -> Write:
         value = encode_georeference(t, georeference)
@@ -295,6 +297,10 @@ class AnnotationStore:
         if self._boot_id is not None and coverage.sortie_number != number:
             return sorted(set(range(number)) - coverage.covered_numbers)
         return coverage.list_missing_numbers()
+
+    def _is_register_saved(self, key: bytes) -> bool:
+        content = self._file.read_content()
+        return content.registers.get_siblings(key).keys() <= self._get_saved_ids(content)
 
     def _get_saved_ids(self, content: Content) -> Set[bytes]:
         if self._boot_id is None:

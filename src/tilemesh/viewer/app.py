@@ -36,6 +36,7 @@ from tilemesh.viewer.api import (
     status,
     tiles,
 )
+from tilemesh.viewer.api.region_guard import RegionConflictError
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.batching import BatchingMiddleware
 from tilemesh.viewer.clock import LiveClock
@@ -99,6 +100,14 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         if error.earlier_texts:
             body["earlier_texts"] = error.earlier_texts
         return JSONResponse(body, 409)
+
+    @app.exception_handler(RegionConflictError)
+    def describe_region_conflict(_: Request, error: RegionConflictError) -> JSONResponse:
+        return JSONResponse({"detail": str(error), "region": dataclasses.asdict(error.region)}, 409)
+
+    @app.exception_handler(site.SiteShiftError)
+    def describe_site_shift(_: Request, error: site.SiteShiftError) -> JSONResponse:
+        return JSONResponse({"detail": str(error), "shift_m": error.shift_m}, 409)
 
     @app.exception_handler(AmbiguousIdError)
     def describe_ambiguous_id(_: Request, error: AmbiguousIdError) -> JSONResponse:

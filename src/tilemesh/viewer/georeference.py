@@ -60,6 +60,12 @@ class Georeference:
         east_m, north_m = x * north_y - y * north_x, x * north_x + y * north_y
         return np.column_stack(self._from_topocentric.transform(east_m, north_m, z))
 
+    def measure_error(self, point: KnownPoint) -> float:
+        """Return the distance in metres from the point's coordinates to those that this gives."""
+        longitude_deg, latitude_deg, _ = self.convert_to_wgs84((point.x_m, point.y_m, 0))[0]
+        start = point.longitude_deg, point.latitude_deg
+        return float(_ELLIPSOID.inv(*start, longitude_deg, latitude_deg)[2])
+
     def convert_to_utm(self, positions: ArrayLike) -> NDArray[np.float64]:
         """Return rows of easting, northing and the height of `convert_to_wgs84`."""
         return np.column_stack(self._to_utm.transform(*self.convert_to_wgs84(positions).T))

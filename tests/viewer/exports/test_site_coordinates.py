@@ -209,7 +209,7 @@ def test_operator_sets_and_resets_the_coordinates(run_directory):
     assert archive.namelist()[0] == "map.tif"
     assert json.loads(client.get("/api/exports/map.geojson").text)["features"]
     client.delete("/api/site")
-    expected = {"georeference": None, "has_conflict": False}
+    expected = {"georeference": None, "has_conflict": False, "is_saved": True}
     expected["changed_s"] = client.get("/api/status").json()["t"]
     assert client.get("/api/site").json() == expected
 

@@ -1,22 +1,18 @@
 """Nothing that the operator enters on the page is lost."""
 
 import copy
-import math
 import re
 import time
 from contextlib import closing
-from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
 
 from testbed.browser import PHONE_PORTRAIT, serve_finished_run, wait_until
 from testbed.viewer.markers import MarkerSwarm, serve_tablet
-from tilemesh.protocol.mission import Sortie
-from tilemesh.replication.registers.client import ClientState
+from testbed.viewer.pending_node import serve_pending_node
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.endpoint import create_endpoint
-from tilemesh.viewer.server import start_live_viewer
 from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 
@@ -199,7 +195,8 @@ def test_conflict_names_the_position_and_the_kind_that_a_save_would_replace(tabl
 
 def test_merge_keeps_both_edits_and_the_shared_text_once(tablet):
     cases = [
-        ("two men", "two men, one child", "two men, calm", "two men, calm\n, one child"),
+        ("two men", "two men, one child", "two men, calm", "two men, calm, one child"),
+        ("calm", "calm\nthirsty", "calm\ncold", "calm\ncold\nthirsty"),
         ("two men here", "Urgent: two men here", "two men left", "Urgent: two men left"),
         ("room 12 east", "room 13 east", "room 14 east", "room 14\n13 east"),
         ("not breathing", "not breathing", "breathing", "breathing"),
@@ -439,24 +436,10 @@ def test_tap_on_a_marker_opens_it(tablet):
 @pytest.fixture
 def node(run_directory, open_page):
     """A live page whose writes a quorum confirms only when the test calls `confirm_writes`."""
-
-    def confirm_writes():
-        writes = store.read_writes()
-        state.client.state = ClientState({}, frozenset(writes), 0.0)
-
-    client = SimpleNamespace(state=ClientState({}, frozenset(), 0.0))
-    state = SimpleNamespace(client=client, mission_id=None, boot_id=1)
-    state.sortie, state.closing_s = Sortie(), math.inf
-    state.tablet_number, state.tablet_count = 0, 1
-    store, endpoint = AnnotationStore(run_directory / "nodes/tablet"), create_endpoint()
-    arguments = store.directory, print, lambda: 0.0, endpoint.host, endpoint.port
-    viewer = start_live_viewer(*arguments, operator_state=state)
-    try:
-        tablet = open_page(endpoint.url)
-        tablet.press_button("Markers")
-        yield SimpleNamespace(tablet=tablet, store=store, confirm_writes=confirm_writes)
-    finally:
-        viewer.stop()
+    with serve_pending_node(run_directory) as node:
+        node.tablet = open_page(node.url)
+        node.tablet.press_button("Markers")
+        yield node
 
 
 def test_pending_write_keeps_its_draft_and_is_repeated_after_a_wipe(node):

@@ -44,6 +44,8 @@ class SiteAnswer(ApiModel):
     """Tablets that were out of contact have set different ones. The last is in force."""
     changed_s: float | None
     """The mission time at which an operator last set or reset it."""
+    is_saved: bool
+    """False while no quorum of drones has confirmed that change."""
 
 
 class Point(ApiModel):
@@ -57,6 +59,14 @@ class KnownPoints(ApiModel):
     points: tuple[Point, Point]
     height_m: Annotated[float, Field(ge=-5000, le=10_000)] | None = None
     """The ellipsoidal height of z = 0. Default: the one in force, if any."""
+    max_shift_m: Annotated[float, Field(ge=0)] | None = None
+    """How far the coordinates in force may move at either point. Default: any distance."""
+
+
+class SiteShiftError(Exception):
+    def __init__(self, shift_m: float) -> None:
+        super().__init__(f"the map would move by {shift_m:,.1f} m, which exceeds max_shift_m")
+        self.shift_m = shift_m
 
 
 @router.get("/site", dependencies=[VERIFY_MARKERS, CHECK_COMPLETENESS])
@@ -64,12 +74,16 @@ def get_site(tablet_map: MapDependency) -> SiteAnswer:
     """The origin and the heading of the local coordinates. See `Tilemesh-May-Be-Partial`."""
     has_conflict = len(tablet_map.annotations.read_georeferences()) > 1
     changed_s = tablet_map.annotations.read_georeference_time()
+    georeference = tablet_map.read_georeference()
+    is_saved = tablet_map.annotations.is_georeference_saved()
     return SiteAnswer(
-        georeference=tablet_map.read_georeference(), has_conflict=has_conflict, changed_s=changed_s
+        georeference=georeference, has_conflict=has_conflict, changed_s=changed_s, is_saved=is_saved
     )
 
 
-@router.put("/site", responses=PENDING_RESPONSES)
+@router.put(
+    "/site", responses=PENDING_RESPONSES | {409: {"description": "The map would move by `shift_m`"}}
+)
 async def set_site(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
@@ -83,6 +97,10 @@ async def set_site(
     previous, store = await run_in_threadpool(tablet_map.read_georeference), tablet_map.annotations
     height_m = previous.height_m if previous and known.height_m is None else known.height_m
     georeference = fit_georeference(first, second, height_m)
+    if previous and known.max_shift_m is not None:
+        shift_m = max(map(previous.measure_error, (first, second)))
+        if shift_m > known.max_shift_m:
+            raise SiteShiftError(shift_m)
     write = await run_in_threadpool(store.write_georeference, snapshot.t, georeference)
     await confirmation.wait_for_quorum(lambda: store.are_saved([write]))
     return georeference

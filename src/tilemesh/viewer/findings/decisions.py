@@ -28,6 +28,12 @@ class DecisionValue(msgspec.Struct, frozen=True, array_like=True):
     state: FindingState
     t: float
     author: str
+    confirmed_look_s: float | None = None
+    """When another look at a confirmed finding was asked for."""
+
+    @property
+    def look_s(self) -> float | None:
+        return self.t if self.state == "look_again" else self.confirmed_look_s
 
 
 class Decision(NamedTuple):
@@ -42,9 +48,14 @@ def derive_key(finding_id: str) -> bytes:
 
 
 def encode_decision(finding: Finding, state: FindingState, t: float, author: str) -> bytes:
+    """Another look leaves a confirmation as it is."""
     identity = finding.id, finding.label, finding.kind, finding.floor
     shape = finding.position, finding.approach, finding.size_m
-    return msgspec.msgpack.encode(DecisionValue(*identity, *shape, state, float(t), author))
+    value = DecisionValue(*identity, *shape, state, float(t), author)
+    if (finding.state, state) == ("confirmed", "look_again"):
+        confirmation = finding.state, finding.decided_s or 0.0, finding.author
+        value = DecisionValue(*identity, *shape, *confirmation, float(t))
+    return msgspec.msgpack.encode(value)
 
 
 def list_decisions(registers: Registers, saved_ids: Set[bytes]) -> list[Decision]:
@@ -70,6 +81,7 @@ def apply_decisions(finding: Finding, decisions: Sequence[Decision]) -> Finding:
         state=value.state,
         author=value.author,
         decided_s=value.t,
+        look_s=max((t for d in decisions if (t := d.value.look_s) is not None), default=None),
         is_saved=all(decision.is_saved for decision in decisions),
         has_conflict=len({decision.value.state for decision in decisions}) > 1,
     )

@@ -66,6 +66,8 @@ class Finding:
     state: FindingState = "open"
     author: str = ""
     decided_s: float | None = None
+    look_s: float | None = None
+    """When an operator asked for another look, unless a decision has followed."""
     is_saved: bool = True
     """False until a quorum of drones has saved the decision."""
     has_conflict: bool = False

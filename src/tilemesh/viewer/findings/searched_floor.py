@@ -36,6 +36,11 @@ def mark_searched_pixels(grid: TileGrid, snapshot: Snapshot, plan: FloorPlan) ->
     return np.asarray(is_walkable & (is_searched[x, y, lower] | is_searched[x, y, upper]))
 
 
+def has_searched_floor(snapshot: Snapshot) -> bool:
+    """False as long as no drone with a detector has sent what it has seen."""
+    return any(_read_searched_cells(view.data) is not None for view in snapshot.views.values())
+
+
 @functools.lru_cache(_CACHED_VIEW_COUNT)
 def _read_searched_cells(view_data: bytes) -> NDArray[np.bool_] | None:
     cells = read_findings(view_data).searched_cells

@@ -2,6 +2,7 @@
 
 import { state, updateState } from "./store.js";
 
+export const NO_CONNECTION = "no connection to the tablet";
 const TIMEOUT_MS = 120_000;
 /** Of the reads with the default timeout, until that timeout. */
 const readControllers = new Set();
@@ -59,7 +60,7 @@ export async function fetchJson(path, options) {
 
 export function describeError(error) {
   const isConnectionError = ["TypeError", "TimeoutError", "AbortError"].includes(error.name);
-  return isConnectionError ? "no connection to the tablet" : error.message;
+  return isConnectionError ? NO_CONNECTION : error.message;
 }
 
 /** Runs an operator's action. If it fails, shows `failure` with the cause and returns false. */

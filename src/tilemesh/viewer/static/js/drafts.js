@@ -1,8 +1,11 @@
 // Markers as the operator edits them. A draft stays in local storage until drones have saved it.
 //
 // A draft has a marker's `floor`, `position`, `kind` and `text`, and:
-// - `key`: its storage key, and the idempotency key of the request that creates its marker;
-// - `base`: the stored marker that it changes, or null;
+// - `key`: its storage key, and the idempotency key of the request that creates its marker, unless
+//   it is a copy of a draft that another tab has taken over, whose key is then `requestKey`;
+// - `author` and `number`: who has sent it, and the number that its new marker got;
+// - `base`: the stored marker that it changes, or null. With `isRevisionAssumed`, it is this
+//   draft's own write, whose revision the tablet has not said;
 // - `attempts`: the contents that it has sent, to recognize its own write after a lost reply;
 // - `pending`: null, or the marker that the tablet holds while no quorum has confirmed it;
 // - `isDeletion`: the pending write deletes that marker;
@@ -36,12 +39,17 @@ function encodeContent(marker) {
   return JSON.stringify(getContent(marker));
 }
 
+/** A new tab starts with the browser's last name, and then keeps its own. */
 export function getAuthor() {
-  return localStorage.getItem(AUTHOR_KEY) ?? "";
+  if (sessionStorage.getItem(AUTHOR_KEY) === null) {
+    sessionStorage.setItem(AUTHOR_KEY, localStorage.getItem(AUTHOR_KEY) ?? "");
+  }
+  return sessionStorage.getItem(AUTHOR_KEY);
 }
 
 export function setAuthor(author) {
-  localStorage.setItem(AUTHOR_KEY, author.toWellFormed().replace(/\p{Cc}/gu, " "));
+  const name = author.toWellFormed().replace(/\p{Cc}/gu, " ");
+  for (const storage of [sessionStorage, localStorage]) storage.setItem(AUTHOR_KEY, name);
 }
 
 /** Returns the marker's content, with the texts of all its versions. */
@@ -57,6 +65,11 @@ function getPrecondition({ revision, conflicts }) {
 
 function listContents(marker) {
   return marker ? listVersions(marker).map(encodeContent) : [];
+}
+
+/** Returns the contents that a write may replace at any revision, since they are its own. */
+function listOwnContents(marker) {
+  return marker?.isRevisionAssumed ? listContents(marker) : [];
 }
 
 /** `base` is the marker to edit, or null for a new marker at `point`. */
@@ -86,7 +99,7 @@ function decodeDraft(value) {
   // The id of a finished run extends that of its live mission.
   if (state.layout.mission_id.startsWith(missionId)) return draft;
   const problem = "This note is from an earlier mission or replay. Tap its position on the map.";
-  const unsent = { base: null, attempts: [], pending: null, isDeletion: false };
+  const unsent = { base: null, attempts: [], pending: null, isDeletion: false, number: null };
   return { ...draft, ...unsent, floor: null, position: null, problem };
 }
 
@@ -95,27 +108,41 @@ export function loadDrafts() {
   return keys.map((key) => decodeDraft(localStorage.getItem(key)));
 }
 
-/** Calls `callback(key, draft)` when another tab stores a draft, or with null if it removes one. */
+/** Calls `callback(draft, isRemoved)` when another tab stores or removes a draft. */
 export function watchOtherTabs(callback) {
-  addEventListener("storage", ({ key }) => {
+  addEventListener("storage", ({ key, oldValue, newValue }) => {
     if (!key?.startsWith(STORAGE_PREFIX)) return;
     const value = localStorage.getItem(key); // The event's value may be older.
-    callback(key, value && decodeDraft(value));
+    if (value || !newValue) callback(decodeDraft(value ?? oldValue), !value);
   });
 }
 
+/** Returns whether the other tab's `stored` still has the content of `draft`, or has saved it. */
+export function isContentKept(draft, stored, isRemoved) {
+  const encoded = encodeContent(draft);
+  return isRemoved
+    ? stored.attempts.includes(encoded) && !stored.problem
+    : encodeContent(stored) === encoded;
+}
+
+/** Stores the draft under a key of its own. It still stands for the same marker. */
+export function detachDraft(draft) {
+  storeDraft(Object.assign(draft, { requestKey: draft.requestKey ?? draft.key, key: createKey() }));
+}
+
 /** Returns the marker that the tablet holds after the request, or null if it has been deleted. */
-async function sendContent({ key, base }, content) {
-  const body = { ...content, author: getAuthor() };
+async function sendContent({ key, requestKey, base, author, number }, content) {
+  const body = { ...content, author: author ?? getAuthor(), ...(!base && number && { number }) };
   const options = { method: "POST", query: NO_WAIT, body, timeoutMs: SAVE_TIMEOUT_MS };
   try {
-    const headers = { "Idempotency-Key": key };
+    const headers = { "Idempotency-Key": requestKey ?? key };
     if (!base) return await fetchJson("markers", { ...options, headers });
     const { id, revision } = base;
     Object.assign(body, getPrecondition(base));
     const { status } = await sendRequest(`markers/${id}`, { ...options, method: "PUT" });
     const isSaved = status !== PENDING_STATUS;
-    return { ...base, ...content, revision: revision + 1, conflicts: [], is_saved: isSaved };
+    const assumed = { revision: revision + 1, isRevisionAssumed: true };
+    return { ...base, ...content, ...assumed, conflicts: [], is_saved: isSaved };
   } catch (error) {
     if (error.status === 404 || error.status === 410) return null;
     if (error.status === 409) return error.body;
@@ -174,7 +201,7 @@ export async function submitDraft(draft) {
   storeDraft(draft);
   let marker = await sendContent(draft, content);
   // Revisions skip numbers after the tablet's restart, so the base itself can be a conflict.
-  const seenContents = [...draft.attempts, ...listContents(draft.base)];
+  const seenContents = [...draft.attempts, ...listOwnContents(draft.base)];
   const isSeen = listContents(marker).every((version) => seenContents.includes(version));
   if (marker && isSeen && !hasWrite(marker, draft, encoded)) {
     draft.base = marker;
@@ -183,18 +210,20 @@ export async function submitDraft(draft) {
   if (!marker) {
     removeDraft(draft); // The tablet never adds a second marker for one key.
     Object.assign(draft, { base: null, key: createKey(), pending: null });
+    Object.assign(draft, { requestKey: null, number: null });
     throw new ConflictError(
       "someone else has deleted it, or the tablet has lost it. " +
         "Save again to keep your text as a new marker",
     );
   }
   if (hasWrite(marker, draft, encoded)) {
+    draft.number = marker.number;
     // Text that was typed since the request must not be sent by an automatic repetition.
     const isUnchanged = encodeContent(draft) === encoded;
     draft.pending = isUnchanged && !marker.is_saved ? marker : null;
     // The base omits other versions, and has no revision then, since the editor has not shown them.
-    const revision = marker.conflicts?.length ? 0 : marker.revision;
-    const base = { ...marker, ...content, conflicts: [], revision };
+    const unknown = marker.conflicts?.length && { revision: 0, isRevisionAssumed: true };
+    const base = { ...marker, ...content, conflicts: [], ...unknown };
     if (marker.is_saved) Object.assign(draft, { base, attempts: [] });
     return;
   }
@@ -223,7 +252,7 @@ export async function submitDeletion(draft) {
   const handleConflict = (error) => {
     if (error.status !== 409) throw error;
     const marker = error.body;
-    const isSeen = listContents(marker).every((version) => listContents(shown).includes(version));
+    const isSeen = listContents(marker).every((text) => listOwnContents(shown).includes(text));
     if (isSeen) return sendDeletion(marker).catch(handleConflict);
     const differences = rebaseDraft(Object.assign(draft, { isDeletion: false }), marker);
     const sentences = ["someone else has changed it.", ...differences, "Check it first"];

@@ -15,6 +15,8 @@ const KEYS = [
   "changes",
   "dismissedChanges",
   "sinceSortie",
+  "ownRegion",
+  "replacedRegion",
 ];
 
 export function restoreSession() {

@@ -7,6 +7,8 @@ export const state = {
   progress: null,
   /** The last response of `api/site`. */
   site: null,
+  /** What has become of the coordinates that this browser has set. */
+  siteOutcome: "",
   /** The last response of `api/changes`, and those that the operator has dismissed. */
   changes: [],
   dismissedChanges: [],
@@ -57,9 +59,13 @@ export const state = {
   missingMarkers: null,
   /** The {order} that the operator is asked to confirm, and the `problem` of its last request. */
   orderDraft: null,
+  /** This tab's unfinished request for scouts, and one that is no longer in force. */
+  ownRegion: null,
+  replacedRegion: null,
   /** The last responses of `api/findings`, and {id} of the one whose details are open. */
   findings: [],
   mayLackFindings: false,
+  hasSearchedFloor: false,
   selectedFinding: null,
 };
 

@@ -30,6 +30,12 @@ export function containsEdit(text, baseText, editedText) {
   return edit.words.length > 0 && countMatches(words) > countMatches(base);
 }
 
+/** A line break separates the two, unless they already have a separator between them. */
+function joinAlternatives(first, second) {
+  const isSeparated = !first || !second || first.endsWith("\n") || /^(\n|[,;.]\s)/.test(second);
+  return isSeparated ? first + second : `${first}\n${second}`;
+}
+
 /** If `baseText` is null, the base is the beginning that both texts share. */
 export function mergeTexts(baseText, localText, remoteText) {
   const [local, remote] = [localText, remoteText].map(splitWords);
@@ -45,6 +51,6 @@ export function mergeTexts(baseText, localText, remoteText) {
   const middle =
     first.end < second.start
       ? [...first.words, ...base.slice(first.end, second.start), ...second.words].join("")
-      : edits.map(applyEdit).join("\n");
+      : joinAlternatives(...edits.map(applyEdit));
   return base.slice(0, first.start).join("") + middle + base.slice(end).join("");
 }

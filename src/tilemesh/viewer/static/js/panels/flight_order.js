@@ -27,6 +27,7 @@ const ORDERS = {
 };
 /** A withdrawal is shown for at most this long, since a destroyed drone never confirms it. */
 const WITHDRAWAL_NOTICE_S = 30;
+const MAX_NAME_COUNT = 6;
 
 function isLive() {
   return state.layout.is_live && Boolean(state.status) && !state.status.has_ended;
@@ -51,7 +52,13 @@ function createOrderButton(order) {
 function describeProgress({ order, confirmed_count: count, drone_count: total, ...progress }) {
   const home = order === "return" ? `, ${progress.home_count} home` : "";
   const flying = order === "none" ? "" : `, ${progress.flying_count} heard in flight`;
-  return `${ORDERS[order].title}: ${count} of ${total} drones have confirmed${flying}${home}.`;
+  const names = progress.unconfirmed_drones;
+  const others = names.length > MAX_NAME_COUNT ? ` and ${names.length - MAX_NAME_COUNT} more` : "";
+  const unconfirmed = names.length
+    ? ` Not confirmed: ${names.slice(0, MAX_NAME_COUNT).join(", ")}${others}.`
+    : "";
+  const summary = `${count} of ${total} drones have confirmed${flying}${home}`;
+  return `${ORDERS[order].title}: ${summary}.${unconfirmed}`;
 }
 
 function isShown(progress) {

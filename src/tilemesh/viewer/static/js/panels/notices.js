@@ -4,6 +4,7 @@ import { createElement, getElement, updateChildren } from "../dom.js";
 import { formatClock, formatCount, formatDuration, formatFloors } from "../format.js";
 import { TileState, listTileFloors } from "../grid.js";
 import { describeListeningStart, getUnobservedAge } from "../observation.js";
+import { findOrderObstacle, formatRegionTitle } from "../region_requests.js";
 import { state, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 import { listArchiveNotices } from "./archive.js";
@@ -135,6 +136,9 @@ function* listNotices() {
   }
   if (status.overruled_regions.length) {
     yield ["error", "A concurrent change has replaced a priority area. Open Priority to see it."];
+  } else if (state.replacedRegion) {
+    const title = formatRegionTitle(state.replacedRegion);
+    yield ["error", `Your request (${title}) is no longer in force. Open Priority to see it.`];
   }
   if (status.unknown_age_floors.length) {
     yield [
@@ -153,7 +157,8 @@ function* listNotices() {
     scouts.every((drone) => drone.is_landed) &&
     status.tile_versions.some(Boolean)
   ) {
-    const remedy = status.t >= status.archive?.closing_s ? "" : " Priority sends them again.";
+    const canResume = !(status.t >= status.archive?.closing_s || findOrderObstacle());
+    const remedy = canResume ? " Priority sends them again." : "";
     yield ["landed", `The scouts have landed, so changes go unseen.${remedy}`];
   } else if (unobservedFloors.length && layout.is_exploring) {
     // A planned flight returns by itself, so the age on each floor's button suffices there.
@@ -188,7 +193,7 @@ function* listNotices() {
 
 export function startNotices() {
   getElement("notices").onclick = () => getElement("notices").classList.toggle("unfolded");
-  watchState(["status", "isConnected", "error"], () => {
+  watchState(["status", "isConnected", "error", "replacedRegion"], () => {
     const banners = [...listNotices()].map(([className, text]) =>
       createElement("p", { className }, text),
     );

@@ -1,9 +1,18 @@
 // The ranked list of people and voids, each with its evidence, its picture and three decisions.
 
 import { describeError, fetchJson } from "../api.js";
-import { createButton, createElement, createHint, createStack, updateChildren } from "../dom.js";
+import {
+  createButton,
+  createElement,
+  createHint,
+  createStack,
+  isDoubleTap,
+  updateChildren,
+} from "../dom.js";
 import { STATE_LABELS, decideFinding, listShownFindings, startFindings } from "../findings.js";
 import { formatClock, formatCount } from "../format.js";
+import { findColumn, listColumnTiles } from "../grid.js";
+import { findOrderObstacle } from "../region_requests.js";
 import { state, updateState, watchState } from "../store.js";
 import { getContentKey } from "../sync.js";
 import { createTask } from "../tasks.js";
@@ -68,14 +77,26 @@ function createPicturePanel() {
   return panel;
 }
 
-function* listNotes({ kind, evidence, state: findingState, ...finding }, isSelected) {
+/** "Nobody has gone" must not read as "nobody was seen". */
+function describeLook({ kind, evidence, floor, position, look_s: lookS }) {
+  const since = `since ${formatClock(lookS)}`;
+  if (kind === "person" && evidence?.last_seen_s > lookS) return `Seen again ${since}.`;
+  const { priority_region: region, tile_observed_s: observedS, has_ended: hasEnded } = state.status;
+  const tiles = listColumnTiles(findColumn(position), floor);
+  const prefix = kind === "person" ? `No drone has reported it ${since}` : `Asked for ${since}`;
+  if (tiles.some((tile) => observedS[tile] > lookS)) return `${prefix}, though scouts were near.`;
+  if (hasEnded || !tiles.some((tile) => region?.tiles.includes(tile))) {
+    return `${prefix}: no scout has gone there, and the request is no longer in force.`;
+  }
+  const obstacle = findOrderObstacle();
+  return `${prefix}: no scout ${obstacle ? `can go, as ${obstacle}` : "has been there yet"}.`;
+}
+
+function* listNotes(finding, isSelected) {
+  const { kind, evidence } = finding;
   if (finding.has_conflict) yield "Another tablet has decided differently. Decide again.";
   if (!finding.is_saved) yield "The drones have not saved this decision yet.";
-  const isSeenSince = kind === "person" && evidence?.last_seen_s > finding.decided_s;
-  if (findingState === "look_again" && kind === "person") {
-    const since = `since ${formatClock(finding.decided_s)}`;
-    yield isSeenSince ? `Seen again ${since}.` : `No drone has reported it ${since}.`;
-  }
+  if (finding.look_s !== null) yield describeLook(finding);
   if (!isSelected) return;
   if (finding.decided_s !== null) {
     yield `Set by ${finding.author} at ${formatClock(finding.decided_s)}.`;
@@ -92,23 +113,31 @@ function* listNotes({ kind, evidence, state: findingState, ...finding }, isSelec
 function createRow(id, picturePanel) {
   const getFinding = () => state.findings.find((finding) => finding.id === id);
   const [title, summary] = [createElement("strong"), createElement("span")];
-  const heading = createButton(title, () => selectFinding(getFinding()), "row");
+  const toggleDetails = () => {
+    selectFinding(getFinding());
+    element.scrollIntoView({ block: "start" }); // The details of a row above it may have closed.
+  };
+  const heading = createButton(title, toggleDetails, "row");
   heading.append(summary);
   const buttons = Object.entries(DECISIONS).map(([value, label]) =>
-    createButton(label, () => {
+    createButton(label, (event) => {
       const isUndone = getFinding().state === value && value !== "look_again";
+      if (event.detail && isDoubleTap()) return;
       decideFinding(getFinding(), isUndone ? "open" : value);
     }),
   );
   const [notes, details] = [createStack(), createStack()];
   const routeButton = createButton("Route", () => showRoute(getFinding()));
   const choice = createElement("div", { className: "choice" }, ...buttons);
-  const element = createElement("li", {}, heading, choice, notes, details);
+  const controls = createElement("div", { className: "stack controls" }, heading, choice);
+  const element = createElement("li", {}, controls, notes, details);
   const updateRow = (finding) => {
     const isSelected = id === state.selectedFinding?.id;
     element.className = `card stack ${VARIANTS[finding.state]}`;
-    title.textContent = `${finding.label}, floor ${finding.floor}: ${STATE_LABELS[finding.state]}`;
-    summary.textContent = finding.summary;
+    element.classList.toggle("selected", isSelected);
+    const stateLabel = STATE_LABELS[finding.state];
+    updateChildren(title, `${finding.label}, floor ${finding.floor}: ${stateLabel}`);
+    updateChildren(summary, finding.summary);
     heading.ariaExpanded = isSelected;
     Object.keys(DECISIONS).forEach((value, index) => {
       buttons[index].ariaPressed = value === finding.state;
@@ -140,6 +169,10 @@ function describeList() {
   const spaces = formatCount(state.findings.filter(({ kind }) => kind === "void").length, "space");
   const people = `${personCount} possible ${personCount === 1 ? "person" : "people"}`;
   const warning = state.mayLackFindings ? " The tablet may lack some, or their states." : "";
+  if (!state.hasSearchedFloor && !state.findings.some(({ kind }) => kind === "person")) {
+    const cause = "Drones without a thermal camera cannot detect anybody.";
+    return `No floor has been searched for people. ${cause} ${spaces}.${warning}`;
+  }
   return `${people}, ${spaces}. A buried person is not seen.${warning}`;
 }
 
@@ -177,7 +210,7 @@ export function createFindingsTool() {
     label.classList.toggle("new", count > 0);
   });
   watchState(["tool"], () => state.tool === "findings" && renderList([], PAGE_SIZE));
-  watchState(["findings", "selectedFinding", "mayLackFindings"], () => {
+  watchState(["findings", "selectedFinding", "mayLackFindings", "hasSearchedFloor", "status"], () => {
     if (state.tool === "findings") renderList(order);
   });
   const handlePick = ({ floor, position: [x, y] }) => {

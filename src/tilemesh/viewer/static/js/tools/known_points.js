@@ -1,10 +1,13 @@
 // Sets the map's position on the Earth from the two ends of a measurement.
 
-import { describeError, sendRequest } from "../api.js";
+import { describeError } from "../api.js";
 import { createButton, createElement, createHint, createStack } from "../dom.js";
-import { refreshSite } from "../site.js";
-import { state, watchState } from "../store.js";
+import { formatLength } from "../format.js";
+import { refreshSite, writeSite } from "../site.js";
+import { state, updateState, watchState } from "../store.js";
 
+/** A located site that would move further than this needs a confirmation. */
+const MAX_SHIFT_M = 3;
 const COORDINATES = /^\s*([-+]?\d+(?:\.\d+)?)°?\s*([NS]?)[\s,;]+([-+]?\d+(?:\.\d+)?)°?\s*([EW]?)\s*$/i;
 
 function parsePoint(text, { position }) {
@@ -12,6 +15,9 @@ function parsePoint(text, { position }) {
   const isAmbiguous = match && [1, 3].some((index) => match[index + 1] && /^-/.test(match[index]));
   if (!match || isAmbiguous) {
     throw new Error(`"${text}" is no latitude and longitude in degrees, such as 25.87297, -80.12092`);
+  }
+  if (Math.abs(match[1]) > 90 || Math.abs(match[3]) > 180) {
+    throw new Error(`in "${text}", the latitude must come first and be at most 90, the longitude 180`);
   }
   return {
     position: position.slice(0, 2),
@@ -22,12 +28,17 @@ function parsePoint(text, { position }) {
 
 async function saveKnownPoints(texts) {
   const points = texts.map((text, index) => parsePoint(text, state.measurement[index]));
-  const response = await sendRequest("site", { method: "PUT", body: { points } });
-  const { heading_deg: headingDeg, mismatch_m: mismatchM } = await response.json();
+  try {
+    await writeSite({ points, max_shift_m: MAX_SHIFT_M });
+  } catch (error) {
+    if (error.status !== 409) throw error;
+    const shiftM = error.body.shift_m;
+    const distance = shiftM < 1000 ? formatLength(shiftM) : `${(shiftM / 1000).toFixed(0)} km`;
+    const question = `The map has coordinates. Move it by ${distance}?\n\nEach latitude comes first.`;
+    if (!confirm(question)) throw new Error("the map keeps its coordinates");
+    await writeSite({ points });
+  }
   refreshSite();
-  const outcome = response.status === 202 ? "Pending: only this tablet has them yet" : "Saved";
-  const fit = `The top of the plan faces ${headingDeg.toFixed(0)}°`;
-  return `${outcome}. ${fit}, and the distances differ by ${mismatchM.toFixed(1)} m.`;
 }
 
 export function createKnownPointsForm() {
@@ -39,9 +50,10 @@ export function createKnownPointsForm() {
   );
   const result = createElement("p", { role: "status" });
   const button = createButton("Set coordinates", async () => {
-    [button.disabled, result.textContent] = [true, "Saving…"];
-    result.textContent = await saveKnownPoints(inputs.map((input) => input.value)).catch(
-      (error) => `Not saved: ${describeError(error)}.`,
+    button.disabled = true;
+    updateState({ siteOutcome: "Saving…" });
+    await saveKnownPoints(inputs.map((input) => input.value)).catch((error) =>
+      updateState({ siteOutcome: `Not saved: ${describeError(error)}.` }),
     );
     button.disabled = false;
     result.scrollIntoView({ block: "nearest" });
@@ -51,7 +63,8 @@ export function createKnownPointsForm() {
   const form = createElement("details", {}, summary, createStack(hint, ...fields, button, result));
   watchState(["measurement"], () => {
     form.hidden = state.measurement.length < 2;
-    if (form.hidden) result.textContent = "";
+    if (form.hidden) updateState({ siteOutcome: "" });
   });
+  watchState(["siteOutcome"], () => (result.textContent = state.siteOutcome));
   return form;
 }

@@ -1,6 +1,6 @@
 // Adds, edits, moves and deletes markers. Drafts are listed until they are saved or cancelled.
 
-import { runAction } from "../api.js";
+import { NO_CONNECTION, runAction } from "../api.js";
 import {
   createElement,
   createHint,
@@ -12,7 +12,10 @@ import {
 import {
   ConflictError,
   createDraft,
+  detachDraft,
+  getAuthor,
   hasChanges,
+  isContentKept,
   loadDrafts,
   removeDraft,
   storeDraft,
@@ -90,6 +93,8 @@ export class MarkerTool {
   #drafts = new Set(loadDrafts());
   #savingDrafts = new Set();
   #openedDraft = [...this.#drafts].find((draft) => draft.key === state.draftKey);
+  /** The drafts that another tab has stored last. */
+  #foreignDrafts = new WeakSet([...this.#drafts].filter((draft) => draft !== this.#openedDraft));
   #isMoving = false;
   #confirmation = null;
   label = "Markers";
@@ -99,16 +104,37 @@ export class MarkerTool {
     this.#renderEditor();
     watchState(["tool"], () => this.#selectPoint());
     watchState(["status", "tool"], () => this.#renderList());
-    watchOtherTabs((key, stored) => this.#adoptDraft(key, stored));
+    watchState(["isConnected"], () => state.isConnected && this.#forgetOutage());
+    watchOtherTabs((stored, isRemoved) => this.#adoptDraft(stored, isRemoved));
     this.#confirmDrafts();
   }
 
-  #adoptDraft(key, stored) {
-    const draft = [...this.#drafts].find((candidate) => candidate.key === key);
-    if (stored) this.#drafts.add(Object.assign(draft ?? {}, stored));
-    else if (draft && !this.#savingDrafts.has(draft)) this.#discardDraft(draft);
+  /** Another tab's change never replaces what this tab's editor has written. */
+  #adoptDraft(stored, isRemoved) {
+    let draft = [...this.#drafts].find((candidate) => candidate.key === stored.key);
+    const isEdited = draft && draft === this.#openedDraft && !this.#foreignDrafts.has(draft);
+    if (isEdited && hasChanges(draft) && !isContentKept(draft, stored, isRemoved)) {
+      detachDraft(draft);
+      updateState({ draftKey: draft.key });
+      draft = undefined;
+    }
+    if (!isRemoved) {
+      this.#drafts.add((draft = Object.assign(draft ?? {}, stored)));
+      if (draft !== this.#openedDraft) this.#foreignDrafts.add(draft);
+    } else if (draft && !this.#savingDrafts.has(draft)) {
+      this.#discardDraft(draft);
+    }
     if (draft && draft === this.#openedDraft) this.#renderEditor();
     this.#renderList();
+  }
+
+  #forgetOutage() {
+    for (const draft of this.#drafts) {
+      if (!draft.problem?.includes(NO_CONNECTION)) continue;
+      if (state.error === draft.problem) updateState({ error: null });
+      draft.problem = "The connection is back, and this is not saved yet. Try again.";
+      if (draft === this.#openedDraft) this.#renderEditor();
+    }
   }
 
   /**
@@ -137,6 +163,7 @@ export class MarkerTool {
 
   /** A changed draft is sent only by Save. */
   #changeDraft(draft, changes) {
+    this.#foreignDrafts.delete(draft);
     storeDraft(Object.assign(draft, changes, { pending: null, isDeletion: false }));
   }
 
@@ -158,7 +185,9 @@ export class MarkerTool {
 
   #openMarker(markerId) {
     const marker = state.status.markers.find(({ id }) => id === markerId);
-    const draft = [...this.#drafts].filter(hasChanges).find((d) => getMarkerId(d) === markerId);
+    const isResumed = (draft) =>
+      getMarkerId(draft) === markerId && (draft.pending || !this.#foreignDrafts.has(draft));
+    const draft = [...this.#drafts].filter(hasChanges).find(isResumed);
     this.#openDraft(draft ?? createDraft(marker));
   }
 
@@ -176,7 +205,7 @@ export class MarkerTool {
   }
 
   async #saveDraft(draft) {
-    draft.isDeletion = false;
+    Object.assign(draft, { isDeletion: false, author: getAuthor() });
     await this.#runWrite(draft, "The marker was not saved", submitDraft);
   }
 
@@ -202,7 +231,8 @@ export class MarkerTool {
   #settleDraft(draft) {
     // The draft also has changes if the operator has typed on since the request was sent.
     const isDone = draft.isDeletion ? !draft.pending : !hasChanges(draft);
-    if (this.#drafts.has(draft) && (draft.problem || !isDone)) storeDraft(draft);
+    const showsProblem = draft.problem && (draft === this.#openedDraft || hasChanges(draft));
+    if (this.#drafts.has(draft) && (showsProblem || !isDone)) storeDraft(draft);
     else this.#discardDraft(draft);
     if (draft === this.#openedDraft) {
       updateState({ draftKey: draft.key });

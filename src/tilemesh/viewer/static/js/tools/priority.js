@@ -1,6 +1,6 @@
 // The area whose tiles come first over the radio, marked by two opposite corners.
 
-import { runAction, sendRequest } from "../api.js";
+import { runAction } from "../api.js";
 import {
   createButton,
   createCard,
@@ -12,6 +12,7 @@ import {
 } from "../dom.js";
 import { formatArea, formatClock } from "../format.js";
 import { describeListeningStart } from "../observation.js";
+import { findOrderObstacle, formatRegionTitle, writeRegion } from "../region_requests.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
 
@@ -19,16 +20,12 @@ const FULL_QUALITY = 2;
 /** Corners that are closer than this are a double tap, not an area. */
 const MIN_DIAGONAL_TILES = 0.5;
 
-/** Stores {floor, minimum, maximum}, or clears the region if null. Returns whether it succeeded. */
-async function writeRegion(region) {
-  const body = region?.verifies_floor
-    ? { tiles: region.tiles }
-    : region && { floor: region.floor, corners: [region.minimum, region.maximum] };
-  const path = region?.verifies_floor ? "verification-request" : "priority-region";
-  const options = region ? { method: "PUT", body } : { method: "DELETE" };
-  const isWritten = await runAction("The priority area was not changed", () =>
-    sendRequest(path, options),
-  );
+/** Returns whether the region was stored, or cleared if it is null. */
+async function changeRegion(region) {
+  let isWritten = false;
+  await runAction("The priority area was not changed", async () => {
+    isWritten = await writeRegion(region);
+  });
   refreshStatus();
   return isWritten;
 }
@@ -42,6 +39,7 @@ function describeVisit(region) {
     const exception = `except for up to ${formatArea(unseenM2)} of floor. Trust shows where.`;
     return unseenM2 ? ["warning", `${seen}, ${exception}`] : ["", `${seen}.`];
   }
+  if (findOrderObstacle()) return ["bad", `Nobody will go: ${findOrderObstacle()}.`];
   if (!state.status.is_roster_complete) {
     return ["warning", `The scouts are unknown since ${describeListeningStart()}.`];
   }
@@ -63,18 +61,14 @@ function describeVisit(region) {
   return ["warning", `Parts have not been seen since the mark at ${markTime}.${prospect}`];
 }
 
-/** Two tablets, or two boots of one, have changed the region without knowing of each other. */
-function createOverruledCard(region, markRegion) {
+/** `cause` says why the region is not in force. */
+function createOverruledCard(region, cause, markRegion) {
   return createCard(
     "warning",
-    `Not in force: ${formatTitle(region)}`,
-    createHint(`It was marked at ${formatClock(region.t)}. A concurrent change has replaced it.`),
+    `Not in force: ${formatRegionTitle(region)}`,
+    createHint(`It was marked at ${formatClock(region.t)}. ${cause}`),
     !state.status.has_ended && createButton("Mark it again", () => markRegion(region)),
   );
-}
-
-function formatTitle(region) {
-  return region.verifies_floor ? "Verification of a route" : `Priority on floor ${region.floor}`;
 }
 
 function createRegionCard(region) {
@@ -84,7 +78,7 @@ function createRegionCard(region) {
   const formatTiles = (tiles) => `${tiles.length} of ${region.tiles.length}`;
   return createCard(
     variant,
-    formatTitle(region),
+    formatRegionTitle(region),
     createHint(visit),
     isPending && createHint("Pending: the drones have no copy of this request yet."),
     createDefinitionList({
@@ -98,7 +92,9 @@ function describeNextStep() {
   if (state.status?.has_ended)
     return "This run has finished. An area can be prioritized only during a mission.";
   if (state.selection) return "Tap the opposite corner.";
-  const visit = state.layout.is_exploring ? "Scouts will look at it again. " : "";
+  const obstacle = findOrderObstacle();
+  const prospect = obstacle ? `No scout will go while ${obstacle}. ` : "Scouts will look at it again. ";
+  const visit = state.layout.is_exploring ? prospect : "";
   return `Tap one corner of an area. ${visit}Its tiles will come first, at the finest detail.`;
 }
 
@@ -106,20 +102,28 @@ export function createPriorityTool() {
   const [hint, summary] = [createHint(""), createStack()];
   const replaceRegion = async (region) => {
     const previous = state.status.priority_region;
-    if (!(await writeRegion(region))) return;
+    if (!(await changeRegion(region))) return;
     undoButton.hidden = false;
     undoButton.onclick = async () => {
-      undoButton.hidden = await writeRegion(previous);
+      undoButton.hidden = await changeRegion(previous);
     };
   };
   const clearButton = createButton("Clear priority", () => replaceRegion(null));
   const undoButton = createElement("button", { hidden: true }, "Undo");
   const buttons = createElement("div", { className: "choice" }, clearButton, undoButton);
-  watchState(["status", "selection"], () => {
+  watchState(["status", "selection", "replacedRegion"], () => {
     const region = state.status?.priority_region;
     hint.textContent = describeNextStep();
     const overruled = state.status?.overruled_regions ?? [];
-    const cards = overruled.map((other) => createOverruledCard(other, replaceRegion));
+    const cards = overruled.map((other) =>
+      createOverruledCard(other, "A concurrent change has replaced it.", replaceRegion),
+    );
+    if (state.replacedRegion) {
+      const cause = "It was replaced, cleared or lost before the scouts had finished.";
+      const card = createOverruledCard(state.replacedRegion, cause, replaceRegion);
+      card.append(createButton("Dismiss", () => updateState({ replacedRegion: null })));
+      if (!overruled.some(({ t }) => t === state.replacedRegion.t)) cards.push(card);
+    }
     updateChildren(summary, region && createRegionCard(region), ...cards);
     clearButton.hidden = !region && !overruled.length;
     buttons.hidden = Boolean(state.status?.has_ended);

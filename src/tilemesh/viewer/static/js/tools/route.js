@@ -1,6 +1,6 @@
 // A route from the entrance or a chosen start to a tapped point, recomputed as the map changes.
 
-import { describeError, fetchJson, runAction, sendRequest } from "../api.js";
+import { describeError, fetchJson, runAction } from "../api.js";
 import {
   createButton,
   createCard,
@@ -22,6 +22,7 @@ import {
 import { TileState, findFloor } from "../grid.js";
 import { getUnobservedAge, listRouteTimes } from "../observation.js";
 import { formatNumber, listAllVersions } from "../markers.js";
+import { findOrderObstacle, writeRegion } from "../region_requests.js";
 import { state, updateState, watchState } from "../store.js";
 import { getContentKey, refreshStatus, selectFloor } from "../sync.js";
 import { createTask } from "../tasks.js";
@@ -101,9 +102,7 @@ function describeStretches({ points }, stretches) {
 }
 
 async function requestVerification(tiles) {
-  await runAction("No scout was sent", () =>
-    sendRequest("verification-request", { method: "PUT", body: { tiles } }),
-  );
+  await runAction("No scout was sent", () => writeRegion({ tiles, verifies_floor: true }));
   refreshStatus();
 }
 
@@ -117,6 +116,7 @@ function listVerificationItems(route) {
   const hint = createHint(`Not verified for ${stretches}. A hole or a thin bar may be there.`);
   if (state.status.has_ended) return [hint];
   if (!state.layout.is_exploring) return [hint, createHint("Planned flights are not redirected.")];
+  if (findOrderObstacle()) return [hint, createHint(`No scout can go: ${findOrderObstacle()}.`)];
   const region = state.status.priority_region;
   const isRequested =
     region?.verifies_floor && route.unverified_tiles.every((tile) => region.tiles.includes(tile));
