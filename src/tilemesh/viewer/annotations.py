@@ -6,7 +6,7 @@ import random
 import secrets
 import time
 from collections import deque
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -104,6 +104,8 @@ class AnnotationStore:
         self._file = AnnotationFile(tablet_directory / DATABASE_NAME, mission_id)
         self._boot_id, self._schedule = boot_id, schedule
         self._blocks = BlockSequence(schedule.number, tablet)
+        self.expects_holders: Callable[[], bool] = lambda: False
+        """Without a `boot_id`, whether a node replicates the file all the same, or will again."""
         self._generator = random.Random()
         self._writer = Writer(self._generator)
         self._replaced_markers = deque[Marker](maxlen=MAX_MARKER_COUNT)
@@ -303,7 +305,7 @@ class AnnotationStore:
         return content.registers.get_siblings(key).keys() <= self._get_saved_ids(content)
 
     def _get_saved_ids(self, content: Content) -> Set[bytes]:
-        if self._boot_id is None:
+        if self._boot_id is None and not self.expects_holders():
             return content.registers.writes.keys()
         return content.settings.saved_ids
 

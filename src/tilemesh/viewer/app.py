@@ -35,6 +35,7 @@ from tilemesh.viewer.api import (
     site,
     status,
     tiles,
+    timeline,
 )
 from tilemesh.viewer.api.region_guard import RegionConflictError
 from tilemesh.viewer.archive import find_tablet_directory
@@ -43,6 +44,7 @@ from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, open_listener
 from tilemesh.viewer.server import read_run_id
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.tablet_stores import watch_open_site
 from tilemesh.viewer.warm_up import load_page_kernels
 
 _MAX_PLAN_SLOT_COUNT: Final = 4
@@ -64,8 +66,11 @@ def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | Non
         redoc_url=None,
     )
     app.state.tablet_map, app.state.clock = tablet_map, clock
+    if clock is None:
+        watch_open_site(tablet_map.archive, tablet_map.annotations, tablet_map.is_site_open)
     for module in (
         status,
+        timeline,
         changes,
         progress,
         tiles,

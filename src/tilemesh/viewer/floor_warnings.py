@@ -51,6 +51,10 @@ def list_floor_warnings(
     trust, progress = tablet_map.get_trust(snapshot), tablet_map.get_progress(snapshot, floor)
     changes = [c for c in tablet_map.list_changes(snapshot, since_s) if c.floor == floor.index]
     warnings = list_record_warnings(snapshot)
+    if tablet_map.is_site_open:
+        warnings.append(
+            f"This is the map of {snapshot.t:.0f} s. Add the time since then to every age."
+        )
     if failure := snapshot.storage_failure:
         warnings.append(f"The map is frozen, since the tablet cannot store updates: {failure}.")
     elif floor.index in trust.cut_off_floors:

@@ -21,15 +21,18 @@ _FLOOR_SNAP_PIXELS: Final = 1.8
 _HOLE_SNAP_PIXELS: Final = 0.6
 """A tap this near to a hole's edge, on the floor or in the hole, selects the edge."""
 _SAMPLE_COUNT: Final = 73
+_LEDGE_RADII_M: Final = (0.25, 0.5, 0.75, 1.0)
+_MIN_LEDGE_DROP_M: Final = 0.5
 _RIM_RADII_PIXELS: Final = (1, 2, 4, 8)
 
 
 @dataclass(frozen=True)
 class MeasurementEnd:
     position: Vector
-    kind: Literal["surface", "edge", "bottom", "unmapped_bottom", "unknown"]
+    kind: Literal["surface", "edge", "bottom", "ledge", "unmapped_bottom", "unknown"]
     """With "unmapped_bottom", `position` is the lowest known point of a drop. With "unknown",
-    nothing is mapped at the tap, and `position` is the tap itself."""
+    nothing is mapped at the tap, and `position` is the tap itself. A "ledge" lies in a drop that
+    is deeper beside it."""
 
 
 def resolve_end(volume: Volume, plan: FloorPlan, tap: Vector, other_tap: Vector) -> MeasurementEnd:
@@ -54,7 +57,20 @@ def resolve_end(volume: Volume, plan: FloorPlan, tap: Vector, other_tap: Vector)
     if plan.spaces[_find_pixel(volume.grid, plan, np.array(tap[:2]))] == Space.UNKNOWN:
         # An underside locates the edge of a slab, but not the surface on top of it.
         return MeasurementEnd((tap[0], tap[1], plan.floor.level_m), "unknown")
+    if tapped.kind == "bottom" and _has_deeper_neighbor(volume, plan, tapped.position):
+        return MeasurementEnd(tapped.position, "ledge")
     return tapped
+
+
+def _has_deeper_neighbor(volume: Volume, plan: FloorPlan, position: Vector) -> bool:
+    angles = np.linspace(0, 2 * np.pi, 16, endpoint=False)
+    directions = np.column_stack([np.cos(angles), np.sin(angles)])
+    points = (position[:2] + radius_m * d for radius_m in _LEDGE_RADII_M for d in directions)
+    return any(
+        end.kind in ("bottom", "unmapped_bottom")
+        and end.position[2] < position[2] - _MIN_LEDGE_DROP_M
+        for end in (_probe_point(volume, plan, point) for point in points)
+    )
 
 
 def _find_pixel(grid: TileGrid, plan: FloorPlan, point: NDArray[np.float64]) -> tuple[int, int]:

@@ -50,13 +50,15 @@ class SortieCoverage(msgspec.Struct):
         self, schedule: SortieSchedule, registers: Registers, saved_ids: Set[bytes], read_at: float
     ) -> None:
         """`saved_ids` and `read_at` are of the current holders, and `registers` has that read."""
-        self.sortie_number, self.earlier_numbers = schedule.number, schedule.earlier_numbers
+        # A plan of an earlier release names none, although sortie 0 always had holders.
+        self.earlier_numbers = schedule.earlier_numbers or tuple(range(schedule.number))
+        self.sortie_number = schedule.number
         certified_numbers = set[int]()
         for write_id, numbers in _decode_certificates(registers, schedule.number).items():
             certified_numbers |= numbers
             if write_id in saved_ids:
                 self.covered_numbers |= numbers
-        earlier_numbers = self.covered_numbers.intersection(schedule.earlier_numbers)
+        earlier_numbers = self.covered_numbers.intersection(self.earlier_numbers)
         is_saved = read_at > -math.inf and all(
             write_id in saved_ids or write.key == _CERTIFICATE_KEY
             for write_id, write in registers.writes.items()

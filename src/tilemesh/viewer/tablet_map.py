@@ -39,7 +39,11 @@ from tilemesh.viewer.routing import (
     Route,
 )
 from tilemesh.viewer.shared_cache import SharedCache
-from tilemesh.viewer.tablet_stores import compare_other_tablets, open_served_annotations
+from tilemesh.viewer.tablet_stores import (
+    compare_other_tablets,
+    is_site_open,
+    open_served_annotations,
+)
 from tilemesh.viewer.tile_geometry import decode_tile
 from tilemesh.viewer.trust import FreshnessReport, assess_tiles
 from tilemesh.viewer.volume import Volume, VolumePool
@@ -75,6 +79,9 @@ class TabletMap:
         self.archive = MapArchive(tablet_directory)
         self.layout = layout = self.archive.layout
         self.annotations = open_served_annotations(tablet_directory, layout, boot_id)
+        last_status_s = self.archive.get_last_status_time()
+        self.is_site_open = boot_id is None and is_site_open(tablet_directory, last_status_s)
+        """No node belongs to this reader, and the incident goes on beyond the tablet's records."""
         if boot_id is None:
             compare_other_tablets(self.archive, self.annotations)
         self.mission_id = self.layout.mission_id + run_id

@@ -8,9 +8,11 @@ from tilemesh.replication.registers.writes import Namespace
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.owner import ForeignDataError
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.scenario.launches import list_launches
 from tilemesh.viewer.annotations import AnnotationStore
-from tilemesh.viewer.archive import MAX_RECORD_AGE_S, MapArchive, read_last_status_times
+from tilemesh.viewer.archive import MapArchive
 from tilemesh.viewer.marker_numbers import TabletSlot
+from tilemesh.viewer.record_spans import MAX_RECORD_AGE_S, read_record_spans
 from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 _SHOWN_NAMESPACES: Final = (Namespace.MARKER, Namespace.SITE, Namespace.FINDING_STATE)
@@ -30,9 +32,43 @@ def compare_other_tablets(archive: MapArchive, store: AnnotationStore) -> None:
     if len(_list_tablet_names(store.directory)) == 1:
         return
     archive.lacks_other_markers = _may_lack_other_writes(store, archive.layout.mission_id)
-    end_s = max(read_last_status_times(_get_run_directory(store.directory)).values(), default=0.0)
+    spans = read_record_spans(_get_run_directory(store.directory))
+    end_s = max((span.last_s for span in spans.values()), default=0.0)
     if end_s > archive.get_last_status_time() + MAX_RECORD_AGE_S:
         archive.min_end_s = end_s
+
+
+def watch_open_site(archive: MapArchive, store: AnnotationStore, is_open: bool) -> None:
+    """A server without a node saves no write while the tablet runs, or can fly a further sortie."""
+    opened_s = archive.get_last_status_time()
+    store.expects_holders = lambda: is_open or archive.get_last_status_time() > opened_s
+
+
+def is_site_open(tablet_directory: Path, last_status_s: float) -> bool:
+    """Return whether the directory is a planned one, whose incident lasts beyond its records."""
+    directory = _get_run_directory(tablet_directory)
+    if not (directory.path / "configs").is_dir():
+        return False
+    plan, duration_s = directory.read_current_plan(), directory.read_scenario().duration_s
+    return bool(plan.radio_time_s) and last_status_s < duration_s - MAX_RECORD_AGE_S
+
+
+def find_next_sortie(tablet_directory: Path, layout: MapLayout) -> int | None:
+    directory = _get_run_directory(tablet_directory)
+    if not (directory.path / "scenario.json").exists():
+        return None
+    sorties = (launch.sortie for launch in list_launches(directory.read_scenario()))
+    return next((s.number for s in sorties if s.has_logs and s.number > layout.sortie_number), None)
+
+
+def list_longer_histories(tablet_directory: Path) -> list[int]:
+    """Return the numbers of the directory's tablets whose first sortie precedes this tablet's."""
+    names = _list_tablet_names(tablet_directory)
+    if len(names) == 1:
+        return []
+    spans = read_record_spans(_get_run_directory(tablet_directory))
+    own = spans.get(tablet_directory.name)
+    return [names.index(name) for name, span in spans.items() if own and span.precedes(own)]
 
 
 def _may_lack_other_writes(store: AnnotationStore, mission_id: str) -> bool:

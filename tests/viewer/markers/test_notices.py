@@ -13,12 +13,14 @@ from testbed.viewer.freshness import read_status, send_request
 from testbed.viewer.markers import MarkerSwarm, serve_tablet
 from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.replication.registers.messages import RegisterRequest
+from tilemesh.replication.registers.writes import Registers
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.api.annotations import PARTIAL_HEADER
 from tilemesh.viewer.archive import find_tablet_directory
-from tilemesh.viewer.floor_warnings import find_gap_start
+from tilemesh.viewer.floor_warnings import find_gap_start, list_floor_warnings
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.marker_collection import collect_markers
+from tilemesh.viewer.sortie_coverage import SortieCoverage, SortieSchedule
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.tak.bridge import TabletReader
 
@@ -117,3 +119,44 @@ def test_tablet_that_stopped_early_is_not_the_default_and_names_its_last_record(
     assert find_tablet_directory(tmp_path).name == "tablet-1"
     stopped = TabletMap(find_tablet_directory(tmp_path, 0))
     assert find_gap_start(stopped.archive.read_snapshot()) == pytest.approx(5, abs=1)
+
+
+def test_repetition_of_a_marker_that_turns_out_to_be_deleted_gets_410(swarm, tmp_path):
+    other = AnnotationStore(tmp_path)
+    other.delete_marker(other.add_marker(1, 0, (4.0, 4.0, 0.0), "note", "", "key").id)
+    request = {"json": {"floor": 0, "position": [4, 4, 0]}, "headers": {"Idempotency-Key": "key"}}
+    with serve_tablet(swarm) as client, ThreadPoolExecutor(1) as pool:
+        answer = pool.submit(client.post, "/api/markers?timeout_s=60", **request)
+        wait_until(swarm.store.read_markers)
+        swarm.store.merge_writes(other.read_writes().values())
+        wait_until(lambda: swarm.run_for(0.5) or answer.done())
+        assert answer.result().status_code == 410
+
+
+def test_view_of_a_running_tablet_leaves_a_write_pending(swarm):
+    client = create_client(swarm.mission.directory.path)
+    swarm.run_for(2)
+    request = {"json": {"floor": 0, "position": [4, 4, 0]}, "headers": {"Idempotency-Key": "key"}}
+    assert client.post("/api/markers?timeout_s=0", **request).status_code == 202
+    swarm.wait_for_copies()
+    assert client.post("/api/markers?timeout_s=0", **request).status_code == 201
+
+
+def test_view_between_sorties_leaves_a_write_pending_and_dates_its_ages(tmp_path):
+    settings = "swarm.navigation=explore", "swarm.radio_time_s=300"
+    with closing(MarkerSwarm(tmp_path / "run", *settings)) as swarm:
+        swarm.run_for(3)
+    (tmp_path / "run/configs").mkdir()
+    client = create_client(tmp_path / "run")
+    answer = client.post("/api/markers?timeout_s=0", json={"floor": 0, "position": [4, 4, 0]})
+    assert answer.status_code == 202
+    tablet_map = client.app.state.tablet_map
+    snapshot = tablet_map.archive.read_snapshot()
+    warnings = list_floor_warnings(tablet_map, snapshot, tablet_map.floors[0])
+    assert any("Add the time since then to every age" in warning for warning in warnings)
+
+
+def test_sortie_of_an_earlier_releases_plan_names_all_earlier_ones():
+    coverage = SortieCoverage()
+    coverage.exchange_certificates(SortieSchedule(2), Registers(), set(), 0.0)
+    assert coverage.list_missing_numbers() == [0, 1]

@@ -81,3 +81,11 @@ def test_rim_of_a_hole_in_a_sunken_slope_is_not_its_bottom():
     assert [end.kind for end in ends] == ["edge", "bottom"]
     assert ends[0].position[1] == pytest.approx(7, abs=0.02)
     assert ends[0].position[2] - ends[1].position[2] == pytest.approx(2.2, abs=0.01)
+
+
+def test_sagging_rim_inside_a_hole_is_not_its_bottom():
+    building = BoxMap(openings=[(4, 5, 7, 8)])
+    building.add_box((4, 5, 2.0), (4.75, 8, 2.1))
+    edge, ledge = resolve_ends(building, 3.8, 4.5)
+    assert (edge.kind, ledge.kind) == ("edge", "ledge")
+    assert resolve_ends(building, 3.8, 6)[1].kind == "bottom"

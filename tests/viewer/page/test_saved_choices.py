@@ -154,6 +154,7 @@ def test_pending_marker_keeps_its_number_after_a_wipe(node, open_page):
 
 def test_double_tap_confirms_and_another_look_keeps_the_confirmation(node, open_page):
     tablet = open_tool(open_page, node, "Findings")
+    expect(tablet.page.locator("#legend")).to_contain_text("Possible person")
     row, session = get_person_row(tablet), tablet.context.new_cdp_session(tablet.page)
     box, start_s = row.confirm.bounding_box(), time.time() + 1
     point, states = {"x": box["x"] + 20, "y": box["y"] + 20}, []
@@ -281,3 +282,18 @@ def test_page_promises_no_flight_under_a_recall_and_names_the_unconfirmed_drones
     expect(panel).not_to_contain_text("Scouts will look")
     expect(tablet.page.locator("#notices")).not_to_contain_text("Priority sends them again")
     expect(tablet.page.locator("#order-banner")).to_contain_text("Not confirmed: scout-005")
+
+
+def test_deletion_that_loses_to_an_edit_leaves_no_draft(node, open_page, tmp_path):
+    marker = node.store.add_marker(1, 0, (4, 4, 0), "victim", "knocking")
+    (other := AnnotationStore(tmp_path)).merge_writes(node.store.read_writes().values())
+    other.update_marker(marker.id, text="two adults")
+    tablet = open_tool(open_page, node, "Markers")
+    answer_dialogs(tablet, True)
+    tablet.tap_position((4, 4, 0))
+    tablet.press_button("Delete")
+    expect(tablet.page.locator(".draft")).to_contain_text("Pending deletion")
+    node.store.merge_writes(other.read_writes().values())
+    expect(tablet.page.locator("#notices")).to_contain_text("someone else has changed it")
+    expect(tablet.page.locator(".draft")).to_have_count(0)
+    assert list_texts(node.store) == ["two adults"]

@@ -100,7 +100,7 @@ class Archiver:
         shards = self._shards.values()
         return ArchiveStatus(
             entry_count=sum(shard.end.index for shard in shards),
-            pending_count=sum(max(0, shard.known_index - shard.end.index) for shard in shards),
+            pending_count=sum(map(self._count_pending_entries, self._shards)),
             size_bytes=self._archive.size_bytes if self._archive else 0,
             is_complete=all(map(self._is_final, self._shards)),
             closing_s=compute_closing_time(self._context.plan),
@@ -125,7 +125,7 @@ class Archiver:
             progress.withheld_at = withheld_at if is_withholding.get(shard) else math.inf
 
     def list_unarchived_shards(self, shards: Iterable[int]) -> list[int]:
-        return [n for n in shards if self._shards[n].known_index > self._shards[n].end.index]
+        return [n for n in shards if self._count_pending_entries(n)]
 
     def handle_reply(self, now: float, source: int, reply: ArchiveReply) -> None:
         """A late reply is archived too, but moves the position only if it continues from there."""
@@ -187,6 +187,11 @@ class Archiver:
         if leader_id is None or leader_id not in context.plan.replica_ids:
             return source
         return leader_id if context.mesh.estimate_cost(leader_id) < math.inf else source
+
+    def _count_pending_entries(self, shard: int) -> int:
+        """The entries after a log's closing entry hold no update."""
+        progress = self._shards[shard]
+        return 0 if self._is_final(shard) else max(0, progress.known_index - progress.end.index)
 
     def _is_final(self, shard: int) -> bool:
         tree = self._archive.trees[shard] if self._archive else None

@@ -8,7 +8,6 @@ import asyncio
 import time
 import unicodedata
 from collections.abc import Callable
-from dataclasses import replace
 from typing import Annotated, Any, Final
 
 import numpy as np
@@ -16,7 +15,7 @@ from fastapi import APIRouter, Depends, Header, HTTPException, Path, Query, Resp
 from fastapi.concurrency import run_in_threadpool
 from pydantic import AfterValidator, Field, NonNegativeInt
 
-from tilemesh.viewer.annotations import PriorityRegion
+from tilemesh.viewer.annotations import DeletedMarkerError, PriorityRegion
 from tilemesh.viewer.api.dependencies import (
     ApiModel,
     ClockDependency,
@@ -24,6 +23,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
+from tilemesh.viewer.api.region_guard import RegionGuardDependency
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.floors import find_floor_index, list_region_tiles
 from tilemesh.viewer.markers import Marker, MarkerKind
@@ -226,7 +226,9 @@ async def add_marker(
     def is_saved() -> bool:
         nonlocal stored
         if entry := tablet_map.annotations.read_entry(stored.id):
-            stored = entry.marker or replace(stored, is_saved=entry.is_saved)
+            if entry.marker is None:
+                raise DeletedMarkerError(f"marker {stored.number or stored.id} has been deleted")
+            stored = entry.marker
         return stored.is_saved
 
     await confirmation.wait_for_quorum(is_saved)
@@ -283,13 +285,15 @@ def get_priority_region(tablet_map: MapDependency) -> PriorityRegion | None:
 
 @router.put(
     "/priority-region",
-    responses=PENDING_RESPONSES | {409: {"description": "The run has finished"}},
+    responses=PENDING_RESPONSES
+    | {409: {"description": "The run has finished, or see `replaced_s`"}},
 )
 async def set_priority_region(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     clock: ClockDependency,
     confirmation: ConfirmationDependency,
+    guard: RegionGuardDependency,
     region: Region,
 ) -> PriorityRegion:
     """Request the region's tiles first and at full quality. Replaces the previous region."""
@@ -300,6 +304,7 @@ async def set_priority_region(
     tiles = list_region_tiles(tablet_map.grid, tablet_map.get_floor(region.floor), minimum, maximum)
     if not tiles:
         raise ValueError(f"the region from {minimum} to {maximum} is outside the map")
+    await run_in_threadpool(guard.check_tiles, tiles)
     stored = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
     write = await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
@@ -308,13 +313,15 @@ async def set_priority_region(
 
 @router.put(
     "/verification-request",
-    responses=PENDING_RESPONSES | {409: {"description": "No scout can be redirected"}},
+    responses=PENDING_RESPONSES
+    | {409: {"description": "No scout can be redirected, or see `replaced_s`"}},
 )
 async def request_verification(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     clock: ClockDependency,
     confirmation: ConfirmationDependency,
+    guard: RegionGuardDependency,
     request: VerificationRequest,
 ) -> PriorityRegion:
     """Send scouts to verify the floor of the tiles. Replaces the priority region."""
@@ -326,6 +333,7 @@ async def request_verification(
     origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
     (x0, y0, _), (x1, y1, _) = origins.min(0).tolist(), (origins.max(0) + grid.tile_size_m).tolist()
     floor = find_floor_index(tablet_map.layout, grid.get_tile_center(tiles[0])[2])
+    await run_in_threadpool(guard.check_tiles, tiles)
     stored = PriorityRegion(floor, (x0, y0), (x1, y1), tiles, snapshot.t, verifies_floor=True)
     write = await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))

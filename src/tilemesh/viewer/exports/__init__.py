@@ -54,7 +54,7 @@ def export_map(
     """Write the map that the tablet held at mission time `at_s` (default: the end).
 
     `floor` restricts the export to one floor. `spacing_m` divides triangles until no edge is
-    longer. `tablet` is a tablet's number, by default the lowest surviving one. Returns the paths
+    longer. `tablet` is a tablet's number, by default one that ran to the end. Returns the paths
     written. Raises ValueError for bad input, and then leaves existing files unchanged.
     """
     output_path = Path(output_path)
@@ -68,7 +68,8 @@ def export_map(
         content = ExportContent(tablet_map, snapshot, floor, spacing_m, handover=handover)
         if content.may_lack_markers:
             _logger.warning(
-                "%s may lack markers, after a restart or damage to their file", output_path
+                "%s may lack markers, since this tablet cannot prove that it has all saved ones",
+                output_path,
             )
         _log_record_warnings(output_path, content.snapshot)
         if output_path.suffix.lower() in SURFACE_EXTENSIONS:

@@ -6,12 +6,14 @@ from typing import Final
 
 import numpy as np
 
+from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.printed_lists import Line, PrintedList, wrap_entry
 from tilemesh.viewer.exports.printed_symbols import Symbol
 from tilemesh.viewer.findings.records import Finding
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES
 from tilemesh.viewer.floors import Floor
+from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.routing import REASON_MESSAGES
 from tilemesh.viewer.tablet_map import RouteRequest
 from tilemesh.viewer.time_text import format_clock
@@ -63,8 +65,7 @@ def _list_lines(
         x, y, _ = finding.position
         paragraphs = [finding.summary]
         if site := content.georeference:
-            longitude, latitude, _ = site.convert_to_wgs84(finding.position).ravel()
-            paragraphs.append(f"At {latitude:.6f}, {longitude:.6f} (WGS84).")
+            paragraphs.append(format_position(site, finding.position))
         if finding.decided_s is not None:
             author = f" by {finding.author}" * bool(finding.author)
             paragraphs.append(f"Decided at {format_clock(finding.decided_s)}{author}.")
@@ -91,3 +92,8 @@ def _describe_route(content: ExportContent, finding: Finding) -> str:
     }
     description = ", ".join(text for text, applies in doubts.items() if applies) or "verified"
     return f"Route from the entrance: {route.length_m:.0f} m, {description}."
+
+
+def format_position(site: Georeference, position: Vector) -> str:
+    longitude, latitude, _ = site.convert_to_wgs84(position).ravel()
+    return f"At {latitude:.6f}, {longitude:.6f} (WGS84)."

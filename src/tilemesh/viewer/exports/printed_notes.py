@@ -3,15 +3,17 @@
 import itertools
 from collections.abc import Iterator
 
+from tilemesh.viewer.exports.printed_findings import format_position
 from tilemesh.viewer.exports.printed_lists import Line, PrintedList, wrap_entry
 from tilemesh.viewer.exports.printed_page import Page
+from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import Marker
 from tilemesh.viewer.time_text import format_clock
 
 
 class NoteList(PrintedList):
-    def __init__(self, markers: list[Marker]) -> None:
-        self._entries = [(marker.id, list(_wrap_marker(marker))) for marker in markers]
+    def __init__(self, markers: list[Marker], site: Georeference | None = None) -> None:
+        self._entries = [(marker.id, list(_wrap_marker(marker, site))) for marker in markers]
         super().__init__("Markers", itertools.chain(*(lines for _, lines in self._entries)))
 
     def write_floor_notes(self, page: Page, markers: list[Marker]) -> None:
@@ -25,11 +27,14 @@ class NoteList(PrintedList):
             line.write_to(page)
 
 
-def _wrap_marker(marker: Marker) -> Iterator[Line]:
+def _wrap_marker(marker: Marker, site: Georeference | None) -> Iterator[Line]:
     x, y, _ = marker.position
     heading = f"{marker.label}: floor {marker.floor}, x {x:.1f} m, y {y:.1f} m"
-    signature = ", ".join(filter(None, (marker.format_authors(), marker.written_at)))
+    # After a name that is written from right to left, the parts of a date would be reordered.
+    signature = ", ".join(filter(None, (marker.written_at, marker.format_authors())))
     if marker.conflicts:
         signature = f"One of {len(marker.conflicts) + 1} conflicting versions. {signature}"
     paragraphs = *marker.text.expandtabs(4).splitlines(), *signature.splitlines()
+    if site:
+        paragraphs = (format_position(site, marker.position), *paragraphs)
     return wrap_entry(f"{heading}, marked at {format_clock(marker.t)}", paragraphs, marker.text)

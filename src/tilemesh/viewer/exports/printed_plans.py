@@ -86,7 +86,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
         use_fonts(text),
         PdfPages(buffer, metadata={"Title": f"Floor plans: {site}"}) as pdf,
     ):
-        notes, findings = NoteList(content.markers), FindingList(content)
+        notes, findings = NoteList(content.markers, content.georeference), FindingList(content)
         lists = create_route_list(content), create_change_list(content), findings, notes
         page_count = len(content.floors_and_decks) + sum(item.page_count for item in lists)
         footers = (f"Page {index + 1} of {page_count}    {footer}" for index in range(page_count))

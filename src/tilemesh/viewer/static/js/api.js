@@ -31,13 +31,14 @@ export class ApiError extends Error {
 /**
  * `query` maps names to values or to arrays of values; null values are left out.
  *
- * `at_s` defaults to that of the current status and not to the slider's position, since content
- * is cached by the sequences in that status.
+ * A read's `at_s` defaults to that of the current status and not to the slider's position, since
+ * content is cached by the sequences in that status. A write takes the present time.
  */
 export async function sendRequest(path, options = {}) {
   const { method, query = {}, headers, body, timeoutMs, signal } = options;
   const parameters = new URLSearchParams();
-  for (const [name, values] of Object.entries({ at_s: state.status?.atS ?? null, ...query })) {
+  const atS = method ? null : (state.status?.atS ?? null);
+  for (const [name, values] of Object.entries({ at_s: atS, ...query })) {
     for (const value of [values].flat()) if (value !== null) parameters.append(name, value);
   }
   // The page keeps its own minimum versions, so it need not wait for a restarted tablet.

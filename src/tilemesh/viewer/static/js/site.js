@@ -2,6 +2,7 @@
 
 import { fetchJson, sendRequest } from "./api.js";
 import { createCard, createDefinitionList, createHint, createStack, updateChildren } from "./dom.js";
+import { formatLabel } from "./markers.js";
 import { listPendingWrites, removePendingWrite, storePendingWrite } from "./pending_writes.js";
 import { state, updateState, watchState } from "./store.js";
 import { createTask } from "./tasks.js";
@@ -74,10 +75,10 @@ export function drawNorthArrow(context, view) {
   drawText(context, getPoint(0, ARROW_RADIUS_PX + 10), "N", 16);
 }
 
-function createCoordinateCard(answer, { georeference, has_conflict: hasConflict }) {
+function createCoordinateCard(answer, marker, { georeference, has_conflict: hasConflict }) {
   return createCard(
     hasConflict ? "warning" : "",
-    "Coordinates",
+    `Coordinates of ${marker ? formatLabel(marker) : "the tapped point"}`,
     createDefinitionList({
       WGS84: `${answer.latitude_deg.toFixed(6)}, ${answer.longitude_deg.toFixed(6)}`,
       UTM: `${answer.utm_zone}, ${answer.easting_m.toFixed(1)} E, ${answer.northing_m.toFixed(1)} N`,
@@ -87,17 +88,19 @@ function createCoordinateCard(answer, { georeference, has_conflict: hasConflict 
   );
 }
 
-/** Returns an element that shows the coordinates of the selected point, if the map has any. */
-export function createCoordinatePanel() {
+/** Returns an element with the coordinates of `listMarkers(selection)` and of the selected point. */
+export function createCoordinatePanel(listMarkers) {
   const panel = createStack();
   const refresh = createTask(async () => {
     const { selection, site } = state;
     if (!selection || !site?.georeference || state.tool !== "inspect") return;
-    const [x, y, z] = selection.position;
-    const answer = await fetchJson("coordinates", { query: { x, y, z } });
-    if (selection === state.selection && site === state.site) {
-      updateChildren(panel, createCoordinateCard(answer, site));
-    }
+    const createPointCard = async (marker) => {
+      const [x, y, z] = (marker ?? selection).position;
+      const answer = await fetchJson("coordinates", { query: { x, y, z } });
+      return createCoordinateCard(answer, marker, site);
+    };
+    const cards = await Promise.all([...listMarkers(selection), null].map(createPointCard));
+    if (selection === state.selection && site === state.site) updateChildren(panel, ...cards);
   });
   watchState(["selection", "site"], () => {
     updateChildren(panel);

@@ -5,6 +5,8 @@ export const state = {
   /** The last response of `api/status`, and the `atS` of its request. */
   status: null,
   progress: null,
+  /** The last response of `api/timeline`. */
+  timeline: null,
   /** The last response of `api/site`. */
   site: null,
   /** What has become of the coordinates that this browser has set. */

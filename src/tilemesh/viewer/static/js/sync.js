@@ -143,7 +143,20 @@ export function selectFloor(floor, deckLevelM = null) {
   updateState({ floor, deckLevelM, plan: plans.get(getPlanKey(floor, deckLevelM)) ?? null });
 }
 
+/** It changes only with the sorties, and must be known before the server exits at their end. */
+function startTimelineSync() {
+  let loadedKey = null;
+  const refreshTimeline = createTask(async () => {
+    const key = state.layout.is_live && `${state.status?.restarted_s}/${state.status?.sorties.length}`;
+    if (key === loadedKey) return;
+    updateState({ timeline: await fetchJson("timeline") });
+    loadedKey = key;
+  });
+  watchState(["status"], refreshTimeline);
+}
+
 export function startSync() {
+  startTimelineSync();
   const isLive = state.layout.is_live;
   setInterval(refreshStatus, isLive ? LIVE_POLL_INTERVAL_MS : RECORDING_POLL_INTERVAL_MS);
   watchState(["atS"], refreshStatus);

@@ -14,7 +14,9 @@ const VIEWS = [
 ];
 
 function describeConnection() {
-  if (state.layout.is_live && state.status?.has_ended) return ["Mission ended", ""];
+  if (state.layout.is_live && state.status?.has_ended) {
+    return [state.timeline?.next_sortie ? "Between sorties" : "Mission ended", ""];
+  }
   if (!state.isConnected) return ["No connection", "lost"];
   if (!state.status) return ["Connecting", ""];
   if (!state.layout.is_live) return ["Replay", ""];
@@ -26,7 +28,7 @@ export function startHeader() {
   watchState(["floor"], () => {
     getElement("floor-title").textContent = `Floor ${state.floor}`;
   });
-  watchState(["status", "isConnected"], () => {
+  watchState(["status", "isConnected", "timeline"], () => {
     const [textContent, className] = describeConnection();
     Object.assign(getElement("connection"), { textContent, className });
     getElement("clock").textContent = state.status ? formatClock(state.status.t) : "";

@@ -1,6 +1,7 @@
 // The legend of the current view, drawn with the same code as the map.
 
 import { createElement, getElement } from "../dom.js";
+import { KIND_COLORS, listShownFindings } from "../findings.js";
 import { state, watchState } from "../store.js";
 import {
   AGE_BANDS,
@@ -13,9 +14,17 @@ import {
   getPlanStyle,
   getSpace,
 } from "../views/palette.js";
-import { drawDrone, drawOpening, drawRelay, drawStairs, drawUnseenSpace } from "../views/symbols.js";
+import {
+  drawDot,
+  drawDrone,
+  drawOpening,
+  drawRelay,
+  drawStairs,
+  drawUnseenSpace,
+} from "../views/symbols.js";
 
 const SWATCH_PX = 22;
+const FINDING_LABELS = { person: "Possible person", void: "Void" };
 
 function createEntry(label, draw) {
   const canvas = createElement("canvas", { width: 2 * SWATCH_PX, height: 2 * SWATCH_PX });
@@ -73,11 +82,16 @@ export function startLegend() {
   const treads = [3, 8, 13, 18].map((y) => [3, 19].map((x) => [x, y]));
   const stairs = createEntry(state.layout.stairs_label, (context) => drawStairs(context, treads));
   const claim = createElement("li", { className: "claim" }, state.layout.verification_claim);
-  watchState(["view", "tool"], () => {
+  watchState(["view", "tool", "findings"], () => {
+    const kinds = new Set(listShownFindings().map(({ kind }) => kind));
+    const findings = [...kinds].map((kind) =>
+      createEntry(FINDING_LABELS[kind], (context) => drawDot(context, center, KIND_COLORS[kind])),
+    );
     getElement("legend").replaceChildren(
       ...listAreas().map(createAreaEntry),
       ...(state.view === "access" ? [stairs] : []),
       ...(state.view === "scene" ? [] : [opening, space]),
+      ...findings,
       createEntry("Drone", (context) => drawDrone(context, center, true)),
       createEntry("Relay", (context) => drawRelay(context, center, true)),
       createEntry("Silent drone", (context) => drawDrone(context, center, false)),

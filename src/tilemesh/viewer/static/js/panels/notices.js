@@ -82,7 +82,7 @@ function* listContactNotices(status) {
         : "The replicas' disks are full or failing.";
     yield ["error", `${cause} An update needs two copies, so nothing new can be saved.`];
   }
-  if (status.withheld_floors.length) {
+  if (status.withheld_floors.length && !status.archive?.is_complete) {
     yield [
       "withheld",
       `Updates of ${formatFloors(status.withheld_floors)} arrive, but one collapse could destroy ` +
@@ -96,7 +96,13 @@ function* listContactNotices(status) {
 function* listNotices() {
   const { status, layout } = state;
   if (state.error) yield ["error", state.error];
-  if (layout.is_live && status?.has_ended) {
+  if (layout.is_live && status?.has_ended && state.timeline?.next_sortie) {
+    yield [
+      "ended",
+      `This sortie has ended. Sortie ${state.timeline.next_sortie} is planned, ` +
+        "and the page continues with it.",
+    ];
+  } else if (layout.is_live && status?.has_ended) {
     yield [
       "ended",
       "Mission ended. This is the final map. " +
@@ -112,6 +118,12 @@ function* listNotices() {
     const map = status.last_record_s ? ` This is the map of ${formatClock(status.last_record_s)}.` : "";
     yield ["restart", `No record of this time: the tablet was down, or the record was lost.${map}`];
     return;
+  }
+  if (state.timeline?.is_site_open) {
+    yield [
+      "unobserved",
+      `This is the tablet's record of ${formatClock(status.t)}. Add the time since then to every age.`,
+    ];
   }
   yield* listArchiveNotices(status);
   if (status.storage_failure) {
@@ -191,12 +203,29 @@ function* listNotices() {
   }
 }
 
+/** Says how many notices lie below the visible ones. */
+function startOverflowHint(notices) {
+  const hint = getElement("more-notices");
+  const updateHint = () => {
+    const { bottom } = notices.getBoundingClientRect();
+    const isCutOff = (notice) => notice.getBoundingClientRect().bottom > bottom + 1;
+    const count = [...notices.children].filter(isCutOff).length;
+    Object.assign(hint, { hidden: !count, textContent: `${count} more ▾` });
+  };
+  hint.onclick = () => notices.scrollBy(0, notices.clientHeight);
+  notices.onscroll = updateHint;
+  new ResizeObserver(updateHint).observe(notices);
+  new MutationObserver(updateHint).observe(notices, { childList: true, attributes: true });
+}
+
 export function startNotices() {
-  getElement("notices").onclick = () => getElement("notices").classList.toggle("unfolded");
-  watchState(["status", "isConnected", "error", "replacedRegion"], () => {
-    const banners = [...listNotices()].map(([className, text]) =>
-      createElement("p", { className }, text),
-    );
-    updateChildren(getElement("notices"), ...banners);
+  const notices = getElement("notices");
+  notices.onclick = () => notices.classList.toggle("unfolded");
+  startOverflowHint(notices);
+  watchState(["status", "isConnected", "error", "replacedRegion", "timeline"], () => {
+    const banners = [...listNotices()]
+      .sort(([first], [second]) => (second === "error") - (first === "error"))
+      .map(([className, text]) => createElement("p", { className }, text));
+    updateChildren(notices, ...banners);
   });
 }

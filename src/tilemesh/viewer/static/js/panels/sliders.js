@@ -7,6 +7,9 @@ import { getGridSize } from "../grid.js";
 import { state, updateState, watchState } from "../store.js";
 import { createTask } from "../tasks.js";
 
+/** A longer time between the last flight and the end of the record takes one position. */
+const MAX_FINAL_GAP_S = 120;
+
 function startCutaway() {
   const options = [
     [true, "This floor"],
@@ -31,11 +34,34 @@ function startCutaway() {
   });
 }
 
+/** Returns the spans of whole seconds that the slider covers. They leave out the gaps. */
+function listSpans(flightsS, endS) {
+  const spans = flightsS.map(([startS, stopS]) => [Math.floor(startS), Math.floor(stopS)]);
+  const last = spans.at(-1);
+  if (endS - last[1] <= MAX_FINAL_GAP_S) last[1] = Math.ceil(endS);
+  else spans.push([Math.ceil(endS), Math.ceil(endS)]);
+  return spans;
+}
+
+function convertToTime(spans, position) {
+  for (const [startS, stopS] of spans) {
+    if (position <= stopS - startS) return startS + position;
+    position -= stopS - startS + 1;
+  }
+}
+
+function convertToPosition(spans, t) {
+  const countPositions = ([startS, stopS]) => Math.max(0, Math.min(t, stopS) - startS + 1);
+  return spans.reduce((sum, span) => sum + countPositions(span), -1);
+}
+
 async function startTimeline() {
   const { t: endS } = await fetchJson("status", { query: { at_s: null } });
-  const max = Math.ceil(endS);
-  const slider = Object.assign(getElement("time"), { max, value: state.atS ?? max });
-  slider.oninput = () => updateState({ atS: slider.valueAsNumber, progress: null, route: null });
+  const spans = listSpans((await fetchJson("timeline")).flights_s, endS);
+  const [max, value] = [Infinity, state.atS ?? Infinity].map((t) => convertToPosition(spans, t));
+  const slider = Object.assign(getElement("time"), { max, value });
+  slider.oninput = () =>
+    updateState({ atS: convertToTime(spans, slider.valueAsNumber), progress: null, route: null });
   watchState(["atS"], () => {
     getElement("time-value").value = formatClock(Math.min(state.atS ?? endS, endS));
   });

@@ -9,6 +9,8 @@ import { getContentKey } from "../sync.js";
 import { createTask } from "../tasks.js";
 
 const REFRESH_INTERVAL_MS = 2000;
+/** A tablet that is on at the first launch has a view by this mission time. */
+const MAX_FIRST_VIEW_S = 30;
 const KIND_LABELS = { gone: "Surface gone", debris: "New debris", moved: "Risen or sunk" };
 
 function listEarlierSorties() {
@@ -18,6 +20,20 @@ function listEarlierSorties() {
 /** Returns the chosen sortie's number, or null if it is no earlier one at the shown time. */
 export function getSinceSortie() {
   return listEarlierSorties().find(({ number }) => number === state.sinceSortie)?.number ?? null;
+}
+
+/** Returns a card unless the tablet has recorded the site from its first sortie on. */
+function createHistoryCard() {
+  const { sorties, history_start_s: startS, restarted_s: restartedS } = state.status ?? {};
+  const others = state.timeline?.longer_histories ?? [];
+  const isWiped = restartedS > MAX_FIRST_VIEW_S && (startS ?? Infinity) > MAX_FIRST_VIEW_S;
+  if (!state.status || !(sorties[0]?.number > 0 || isWiped || others.length)) return null;
+  const start = startS === null ? "has no map yet" : `has no map from before ${formatClock(startS)}`;
+  const remedy = others.length
+    ? `Tablet ${others.join(" or ")} has a longer record.`
+    : "A tablet that was on from the first sortie has them.";
+  const hint = createHint(`This tablet ${start}, so earlier changes may be missing. ${remedy}`);
+  return createCard("warning", "Incomplete history", hint);
 }
 
 function createChangeRow(change) {
@@ -70,11 +86,14 @@ export function createChangesTool() {
     if (getSinceSortie() !== null && !comparison) {
       return updateChildren(list, createHint(problem ?? "Comparing…"));
     }
-    const changes = comparison?.changes ?? state.changes;
+    const [changes, historyCard] = [comparison?.changes ?? state.changes, createHistoryCard()];
     updateChildren(
       list,
       problem && createHint(problem),
-      !changes.length && createHint("No change has been found. One shows only where scouts look."),
+      historyCard,
+      !changes.length &&
+        !historyCard &&
+        createHint("No change has been found. One shows only where scouts look."),
       ...changes.map(createChangeRow),
       comparison && createCoverageCard(comparison),
     );
@@ -95,7 +114,7 @@ export function createChangesTool() {
     }
     renderList();
   });
-  watchState(["status", "changes", "comparison", "sinceSortie"], renderList);
+  watchState(["status", "changes", "comparison", "sinceSortie", "timeline"], renderList);
   watchState(["sinceSortie", "tool"], refreshComparison);
   watchState(["status"], createTask(refreshComparison, state.layout.is_live ? REFRESH_INTERVAL_MS : 0));
   return { label: "Changes", panel: createStack(select, list) };

@@ -37,6 +37,10 @@ const QUALITY_LABELS = {
 };
 const SPACE_VARIANTS = { free: "good", hole: "bad", blocked: "bad" };
 
+function formatPosition([x, y]) {
+  return `x ${x.toFixed(1)}, y ${y.toFixed(1)} m`;
+}
+
 function formatAge(t) {
   return formatDuration(Math.max(0, state.status.t - t));
 }
@@ -117,7 +121,7 @@ function createPointCard({ floor, position }) {
   const definitions = createDefinitionList({
     Headroom: headroomM ? `At least ${formatClearance(headroomM)}` : null,
     Floor: floor,
-    Position: `x ${position[0].toFixed(1)}, y ${position[1].toFixed(1)} m`,
+    "Position tapped": formatPosition(position),
   });
   if (isUnverified) {
     const kind = space.name === "free" ? null : createHint(space.label);
@@ -126,18 +130,21 @@ function createPointCard({ floor, position }) {
   return createCard(SPACE_VARIANTS[space.name] ?? "", space.label, definitions);
 }
 
-function createMarkerCards({ floor, position: [x, y] }) {
+function listNearMarkers({ floor, position: [x, y] }) {
   const isNear = (marker) =>
     Math.hypot(marker.position[0] - x, marker.position[1] - y) <= MARKER_RADIUS_M;
   const isOnLevel = (marker) =>
     marker.floor === floor || (floor === state.floor && isOnPlan(marker.position));
-  return listAllVersions()
-    .filter((marker) => isNear(marker) && isOnLevel(marker))
-    .map((marker) => {
-      const note = createElement("p", { className: "note", dir: "auto" }, marker.text);
-      const title = [formatLabel(marker), findMarkerSide(marker)];
-      return createCard("", title.filter(Boolean).join(", "), note);
-    });
+  return listAllVersions().filter((marker) => isNear(marker) && isOnLevel(marker));
+}
+
+function createMarkerCards(selection) {
+  return listNearMarkers(selection).map((marker) => {
+    const note = createElement("p", { className: "note", dir: "auto" }, marker.text);
+    const title = [formatLabel(marker), findMarkerSide(marker)].filter(Boolean).join(", ");
+    const position = createDefinitionList({ Marked: formatPosition(marker.position) });
+    return createCard("", title, note, position);
+  });
 }
 
 function createFloorCard() {
@@ -195,7 +202,7 @@ export function createInspectTool() {
   });
   return {
     label: "Inspect",
-    panel: createStack(hint, point, createCoordinatePanel(), tiles, summary),
+    panel: createStack(hint, point, createCoordinatePanel(listNearMarkers), tiles, summary),
     handlePick: (selection) => updateState({ selection }),
   };
 }

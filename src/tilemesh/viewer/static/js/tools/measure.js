@@ -17,6 +17,7 @@ import { createKnownPointsForm } from "./known_points.js";
 const END_HINTS = {
   edge: "Measured from the hole's mapped edge, which is inside the red area.",
   bottom: "Measured to the bottom of the drop.",
+  ledge: "Measured to a ledge or a sagging rim. The drop is deeper beside it.",
   unmapped_bottom: "The bottom of the drop is not mapped, so it may be deeper.",
   unknown: "Nothing is mapped at a tapped point, so its height is unknown.",
 };

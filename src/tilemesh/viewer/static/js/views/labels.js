@@ -4,7 +4,7 @@ import { drawLine } from "./symbols.js";
 
 /** A narrower canvas has small labels. */
 const SMALL_CANVAS_PX = 500;
-const GAPS_PX = [16, 42, 68];
+const GAPS_PX = [16, 42, 68, 110, 160];
 const DIRECTIONS = [
   [0, -1],
   [0, 1],
@@ -16,6 +16,8 @@ const DIRECTIONS = [
   [-1, 1],
 ];
 const RESERVED_RADIUS_PX = 8;
+/** A zoomed segment can be far longer than the canvas. */
+const MAX_SEGMENT_POINT_COUNT = 64;
 
 function overlapsBox(a, b) {
   return (
@@ -37,6 +39,18 @@ export class LabelLayer {
   /** Keeps labels off `point`. */
   reservePoint([x, y]) {
     this.#occupied.push({ x, y, width: 2 * RESERVED_RADIUS_PX, height: 2 * RESERVED_RADIUS_PX });
+  }
+
+  /** Keeps labels off the whole line through `points`, however far apart they are. */
+  reservePath(points) {
+    points.forEach(([x, y], index) => {
+      const [nextX, nextY] = points[index + 1] ?? [x, y];
+      const stepCount = Math.hypot(nextX - x, nextY - y) / (2 * RESERVED_RADIUS_PX);
+      const count = Math.min(Math.max(1, Math.ceil(stepCount)), MAX_SEGMENT_POINT_COUNT);
+      for (let step = 0; step < count; step++) {
+        this.reservePoint([x + ((nextX - x) * step) / count, y + ((nextY - y) * step) / count]);
+      }
+    });
   }
 
   addLabel(point, text, color) {

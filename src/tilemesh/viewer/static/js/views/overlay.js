@@ -93,7 +93,7 @@ export class Overlay {
     const points = positions.map((position) => this.#view.projectPoint(position));
     if (!points.every(Boolean)) return;
     drawLine(this.#context, points, ...style);
-    for (const point of points) this.#labels.reservePoint(point);
+    this.#labels.reservePath(points);
   }
 
   /** Only the selected floor's drones are drawn, since the overlay shows through the slabs. */
