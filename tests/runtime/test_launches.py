@@ -1,6 +1,7 @@
 """Which launch a node on the hardware API is in, and which time it keeps, whatever its clock."""
 
 import dataclasses
+import itertools
 import json
 import math
 import os
@@ -284,7 +285,7 @@ def test_landed_drone_awaits_the_launch(flying_bench):
 def test_power_cut_during_a_new_launch_mixes_no_files(flying_bench, monkeypatch, move_count):
     def rename_some(path, destination, rename=Path.rename):
         if len(moves) == move_count:
-            raise OSError("power cut")
+            raise RuntimeError("power cut")  # A node outlasts an OSError.
         moves.append(rename(path, destination))
 
     bench, moves = flying_bench, []
@@ -292,10 +293,27 @@ def test_power_cut_during_a_new_launch_mixes_no_files(flying_bench, monkeypatch,
     with monkeypatch.context() as patch:
         patch.setattr(Path, "rename", rename_some)
         bench.start_node("tablet", launch="new")
-        with pytest.raises(ValueError, match="power cut"):
+        with pytest.raises(RuntimeError, match="power cut"):
             bench.run_for(3)
     bench.start_node("tablet", launch="resume")
     bench.run_for(5)
     assert not read_versions(bench.directory)
     assert bench.read_time("tablet") < 6
+    assert len(list(bench.directory.path.glob("launches/*/history/tablet.jsonl"))) == 1
+
+
+@pytest.mark.parametrize("move_count", [0, 1, 2])
+def test_failed_call_during_a_new_launch_mixes_no_files(flying_bench, monkeypatch, move_count):
+    def rename_or_fail(path, destination, rename=Path.rename):
+        if next(call_indices) == move_count:
+            raise OSError("input/output error")
+        rename(path, destination)
+
+    bench, call_indices = flying_bench, itertools.count()
+    bench.stop_nodes()
+    monkeypatch.setattr(Path, "rename", rename_or_fail)
+    bench.start_node("tablet", launch="new")
+    bench.run_for(8)
+    assert not read_versions(bench.directory)
+    assert 0 < bench.read_time("tablet") < 9
     assert len(list(bench.directory.path.glob("launches/*/history/tablet.jsonl"))) == 1
