@@ -3,8 +3,8 @@
     python -m testbed.faults.handovers FIRST_SEED SEED_COUNT
 
 That tablet starts late, crashes, is cut off, wiped, rolled back or destroyed, and bits flip in its
-archives and checkpoints, in flight and between sorties. The operator may prepare sorties on it
-regardless. Shards lose all their members and are recovered, and no replica's disk may come home.
+archives and checkpoints, in flight and between sorties. Sorties from its entrance are prepared on
+it. Shards lose all their members and are recovered, and no replica's disk may come home.
 The other tablet is spared, so the last map must have every acknowledged delta once.
 """
 
@@ -24,7 +24,6 @@ from testbed.missions.incidents import (
     keep_destroyed_logs,
     list_sorties,
     patch_landings,
-    patch_preparing_tablet,
     simulate_incident,
 )
 from tilemesh.evaluation.audit.replay import replay_run
@@ -84,8 +83,6 @@ def find_violations(seed, output_directory):
         stack.enter_context(mock.patch.object(sorties, "_prepare_disks", damage_and_prepare_disks))
         if generator.random() < 0.7:
             stack.enter_context(patch_landings(None))
-        if generator.random() < 0.7:
-            stack.enter_context(patch_preparing_tablet())
         overrides = *SORTIE_OVERRIDES, f"swarm.radio_time_s={RADIO_TIME_S}", f"seed={seed}"
         run_options = replace(options, monitor=act_on_tablets)
         simulate_incident(output_directory, *overrides, options=run_options, **keys)

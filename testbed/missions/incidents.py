@@ -8,7 +8,6 @@ import msgspec
 
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.runtime import sorties
 from tilemesh.runtime.faults.injector import FaultInjector
 from tilemesh.runtime.options import DEFAULT_OPTIONS, RunOptions
 from tilemesh.runtime.run_directory import RunDirectory
@@ -51,18 +50,6 @@ def patch_landings(entrance):
     """Every drone counts as landed at `entrance`. With None, every disk ends with its radio."""
     target = "tilemesh.runtime.faults.injector.find_landing_entrance"
     return mock.patch(target, return_value=entrance)
-
-
-def patch_preparing_tablet():
-    """The operator prepares each sortie at its entrance, whatever `sortie` says of that tablet."""
-    choose_tablet = sorties.choose_preparing_tablet
-
-    def choose_local_tablet(mission, histories):
-        get_position, entrance = mission.plan.get_start_position, mission.plan.entrance
-        local = {n: history for n, history in histories.items() if get_position(n) == entrance}
-        return choose_tablet(mission, local or histories)
-
-    return mock.patch.object(sorties, "choose_preparing_tablet", choose_local_tablet)
 
 
 def flip_bit(path, offset):

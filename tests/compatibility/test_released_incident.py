@@ -6,6 +6,7 @@ version and the CRC-32 of its cells.
 """
 
 import json
+import os
 import re
 import shutil
 import signal
@@ -14,18 +15,26 @@ import zlib
 from pathlib import Path
 
 import httpx
+import msgspec
 import pytest
 from typer.testing import CliRunner
 
 from testbed.cli.commands import start_command
 from testbed.missions.incidents import flip_bit
+from testbed.runtime.fakes import create_hosts, wait_until
 from tilemesh import api
 from tilemesh.cli.main import app
+from tilemesh.evaluation.audit.replay import replay_run
+from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.replication.checkpoint.lineage import list_missing_deltas
 from tilemesh.replication.checkpoint.manifest import decode_manifest
+from tilemesh.runtime.deployment.deployment import run_config
+from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.history_files import open_history
+from tilemesh.runtime.processes.process_tools import fork_process
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.world.world import build_world
 
 MARKERS = [
     (1, "victim", "Two people, one conscious"),
@@ -100,6 +109,7 @@ def test_further_sortie_includes_every_delta_and_restores_none_again(site_direct
     result, plan = prepare_sortie(site_directory)
     assert result.exit_code == 0, result.output
     assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
+    assert plan.earlier_plans[1].sortie.earlier_numbers == (0,)
     history = open_history(site_directory / "nodes/tablet-1/node.sqlite", plan)
     for tile in range(plan.grid.tile_count):
         assert list_missing_deltas(history, tile, plan.sortie.first_epoch) == ([], True)
@@ -120,14 +130,17 @@ def test_further_sortie_reads_the_landed_disks_if_the_archives_are_damaged(site_
     assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
 
 
-def test_further_sortie_asks_before_it_omits_deltas(site_directory):
+@pytest.mark.parametrize("expected", ["is damaged", "lacks the ends of the logs"])
+def test_further_sortie_asks_before_it_omits_deltas(site_directory, expected):
     other = shutil.copytree(site_directory, site_directory.with_name("other"))
     damage_archives(site_directory)
+    if expected != "is damaged":
+        (site_directory / "nodes/tablet/node.archive-1").unlink()
     for path in site_directory.glob("nodes/replica-*"):
         shutil.rmtree(path)
     result, plan = prepare_sortie(site_directory)
     assert (result.exit_code, plan.sortie.number) == (1, 1)
-    assert "its archive of sortie 1 is damaged" in result.output
+    assert f"its archive of sortie 1 {expected}" in result.output
     result, plan = prepare_sortie(site_directory, "--gather", other)
     assert result.exit_code == 0, result.output
     assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
@@ -141,3 +154,26 @@ def test_plan_with_a_damaged_manifest_is_refused(site_directory):
     path.write_text(json.dumps(plan))
     with pytest.raises(ScenarioError, match=r"plan-2\.json is damaged"):
         RunDirectory(site_directory).read_plan()
+
+
+def test_further_sortie_flies_with_a_clean_audit(site_directory):
+    (host,), directory = create_hosts(1), RunDirectory(site_directory)
+    for path in site_directory.glob("configs/*.json"):
+        keys = {"hosts": [msgspec.to_builtins(host)], "speed": 6}
+        path.write_text(json.dumps(json.loads(path.read_text()) | keys))
+    _, plan = prepare_sortie(site_directory, "--start-in", 5)
+    world, config_path = (
+        build_world(directory.read_scenario()),
+        site_directory / "configs/host-0.json",
+    )
+    process_id = fork_process(lambda: run_config(config_path, world))
+    try:
+        end_s = plan.radio_end_s + 15
+        wait_until(lambda: read_min_time(directory, ["tablet"]) > end_s, timeout_s=600)
+    finally:
+        os.kill(process_id, signal.SIGINT)
+        assert os.waitpid(process_id, 0)[1] == 0
+    audit = audit_run(site_directory)
+    assert (audit.violations, audit.archive_count) == ([], 6)
+    assert audit.acknowledged_count > 290
+    assert replay_run(site_directory).mismatches == []

@@ -15,7 +15,6 @@ from testbed.missions.incidents import (
     list_acknowledgement_times,
     list_sorties,
     patch_landings,
-    patch_preparing_tablet,
     read_last_status,
     simulate_incident,
 )
@@ -23,7 +22,7 @@ from testbed.viewer.clients import create_client
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
-from tilemesh.nodes.tablet.sortie_start import find_history_gaps
+from tilemesh.nodes.tablet.sortie_start import list_history_gaps
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import RestoredView
 from tilemesh.protocol.versions import get_epoch
@@ -81,7 +80,7 @@ def list_lacking_deltas(path):
 def rebuild_tiles(directory):
     plan = directory.read_current_plan()
     history = open_history(directory.get_database_path("tablet"), plan)
-    gaps = find_history_gaps(history).descriptions
+    gaps = list_history_gaps(history)
     return [rebuild_tile(history, tile) for tile in range(plan.grid.tile_count)], gaps
 
 
@@ -159,19 +158,10 @@ def test_new_tablet_names_the_sortie_whose_logs_it_lacks(tmp_path):
     assert archive["is_only_copy"]
 
 
-def test_sortie_is_prepared_on_the_tablet_that_lacks_nothing(tmp_path):
-    """The sortie ends before anything could be restored."""
-    outage = {"at_s": 25, "kind": "out_of_range", "target": "tablet", "duration_s": 100}
-    keys = KEYS | {"duration_s": 1002, "tablets": [{"entrance": 1}], "faults": [outage]}
-    with patch_landings(None):
-        simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
-    assert audit_run(tmp_path).violations == []
-
-
 def test_tablet_marks_the_tiles_that_lack_its_archived_deltas(tmp_path):
     keys = KEYS | {"duration_s": 1002, "tablets": [{"entrance": 1, "start_s": 500}], "faults": []}
     keys["sorties"] = list_sorties([1000], [1])
-    with patch_landings(None), patch_preparing_tablet():
+    with patch_landings(None):
         simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
     tiles = {int(text.split()[6]) for text in list_lacking_deltas(tmp_path)}
     assert tiles
@@ -188,7 +178,6 @@ def test_deltas_that_only_a_skipped_sortie_has_restored_are_offered_again(tmp_pa
     }
     with (
         patch_landings(None),
-        patch_preparing_tablet(),
         mock.patch.object(HistoryCopier, "poll"),
     ):
         directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
@@ -211,7 +200,7 @@ def test_deltas_are_offered_again_after_a_recovery(tmp_path, loss_s):
     }
     overrides = *SORTIE_OVERRIDES, "swarm.radio_time_s=200"
     options = create_recovering_options(tmp_path)
-    with patch_landings(None), patch_preparing_tablet():
+    with patch_landings(None):
         simulate_incident(tmp_path, *overrides, options=options, **keys)
     assert any(get_epoch(row.version) % 32 for row in replay_run(tmp_path).applied)
     assert list_lacking_deltas(tmp_path) == []
@@ -233,7 +222,7 @@ def test_view_is_not_merged_while_another_tablet_has_its_deltas(tmp_path):
         "sorties": list_sorties([1000], [1]),
         "faults": [outage | {"duration_s": 200}],
     }
-    with patch_landings(None), patch_preparing_tablet():
+    with patch_landings(None):
         directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, "swarm.radio_time_s=160", **keys)
     assert list_merged_views(directory) == set()
     assert audit_run(tmp_path).violations == []

@@ -14,7 +14,6 @@ from testbed.missions.incidents import (
     list_sorties,
     load_incident,
     patch_landings,
-    patch_preparing_tablet,
     read_last_status,
     simulate_incident,
 )
@@ -53,9 +52,7 @@ FAULTS = [
 @pytest.fixture(scope="module")
 def directory(tmp_path_factory):
     path = tmp_path_factory.mktemp("sorties") / "run"
-    overrides = *SORTIE_OVERRIDES, "building.collapse=0"
-    with patch_preparing_tablet():
-        return simulate_incident(path, *overrides, **KEYS, faults=FAULTS)
+    return simulate_incident(path, *SORTIE_OVERRIDES, "building.collapse=0", **KEYS, faults=FAULTS)
 
 
 def write_checkpoint(directory, plan, checkpoint):
@@ -138,8 +135,7 @@ def test_a_tablet_that_misses_a_sortie_restores_its_deltas_in_the_next(tmp_path)
         "duration_s": 100,
     }
     keys = KEYS | {"sorties": list_sorties(START_TIMES_S, (1, 1)), "faults": [FAULTS[0], outage]}
-    with patch_preparing_tablet():
-        simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
     assert audit_run(tmp_path).violations == []
     rows = replay_run(tmp_path).applied
     assert any(get_epoch(row.base_version) == 0 and get_epoch(row.version) == 64 for row in rows)

@@ -43,8 +43,8 @@ That rule alone made the case without a fault safe and useless: on real processe
 
 The operator already takes each plan to every tablet, so the archives and the checkpoint go with it. No running tablet then fetches a record, and the sortie's directory is a further copy.
 
-`run` and `simulate` used to compare all tablets' disks, which no operator can. They now do what the command tells an operator: prepare at the entrance, and go to another tablet if the
-command objects there. An entrance without a tablet thus no longer means a blank checkpoint. Tests reach that path by overruling the objection.
+`run` and `simulate` used to compare all tablets' disks, which no operator can. They now prepare on the entrance's tablet, or the lowest if none stands there, however far behind it is. My first
+version went to another tablet whenever the command would object. A review rejected that: it kept the scenarios away from the restore by radio, which must work too.
 
 ## Telling damage from a torn write
 

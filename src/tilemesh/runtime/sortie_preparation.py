@@ -44,17 +44,19 @@ def prepare_sortie(
     *,
     load_s: float = math.inf,
     allows_blank: bool = True,
+    has_map: bool = False,
 ) -> list[TileCheckpoint]:
     """Complete `mission.plan`, prepare the drones' disks, and return the checkpoint.
 
     It is built from the archives of `tablet_id`, which has `load_s` to load it onto the replicas.
+    `has_map` says that another tablet has one, against which the scouts must match their poses.
     """
-    tiles, has_map = range(mission.plan.grid.tile_count), False
+    tiles = range(mission.plan.grid.tile_count)
     rebuilt = [RebuiltTile(TileCheckpoint(Origin(t)), ManifestEntry(Origin(t))) for t in tiles]
     if tablet_id is not None:
         history = open_history(mission.get_database_path(tablet_id), earlier_plan)
         rebuilt = [rebuild_tile(history, tile) for tile in tiles]
-        has_map = any(tile.checkpoint.snapshot for tile in rebuilt)
+        has_map |= any(tile.checkpoint.snapshot for tile in rebuilt)
         has_map = has_map or has_tablet_views(mission, tablet_id)
     if not (has_map or allows_blank):
         raise ScenarioError(

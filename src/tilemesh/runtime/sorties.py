@@ -2,20 +2,18 @@
 
 A sortie that joins another is flown with that; see `scenario.launches`. No node runs between the
 end of one sortie's logs and the start of the next ones. Before that start, the harness does what
-the operator does with `tilemesh sortie`: one tablet builds the checkpoint from its own archives,
-and the others take both together with the plan.
+the operator does with `tilemesh sortie --yes`: the tablet at the entrance, or else the lowest one,
+builds the checkpoint from its own archives, and the others take both together with the plan.
 """
 
 import sqlite3
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Final
 
 from msgspec.structs import replace
 
-from tilemesh.nodes.tablet.sortie_start import find_history_gaps
 from tilemesh.protocol.mission import MissionPlan
-from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.registers.writes import Write
 from tilemesh.runtime.history_files import import_replica_disks, open_history
 from tilemesh.runtime.mission import Mission
@@ -79,33 +77,21 @@ def _list_running_tablets(mission: Mission) -> list[int]:
 
 def _prepare_disks(mission: Mission, earlier: Mission, shutdowns: Sequence[ShutdownRecord]) -> None:
     tablet_ids, writes = _list_running_tablets(mission), set[Write]()
-    histories = {n: open_history(mission.get_database_path(n), earlier.plan) for n in tablet_ids}
-    for tablet_id, history in histories.items():
+    for tablet_id in tablet_ids:
+        history = open_history(mission.get_database_path(tablet_id), earlier.plan)
         replica_ids = _list_landed_replicas(mission, tablet_id, earlier.plan, shutdowns)
         writes |= import_replica_disks(history, mission.directory, replica_ids)
-    source_id = choose_preparing_tablet(mission, histories)
+    get_position, entrance = mission.plan.get_start_position, mission.plan.entrance
+    source_id = min(tablet_ids, key=lambda n: get_position(n) != entrance, default=None)
+    has_map = any(has_tablet_views(mission, node_id) for node_id in tablet_ids)
     load_s = mission.start_s - earlier.world.launch.idle_s
-    checkpoint = prepare_sortie(mission, earlier.plan, source_id, load_s=load_s)
+    checkpoint = prepare_sortie(mission, earlier.plan, source_id, load_s=load_s, has_map=has_map)
     load_registers(mission, writes)
     if source_id is not None:
         source = open_history(mission.get_database_path(source_id), mission.plan)
         store_checkpoint(source, checkpoint)
         prepare_tablets(mission, tablet_ids, source)
     mission.directory.write_plan(mission.plan)
-
-
-def choose_preparing_tablet(mission: Mission, histories: Mapping[int, SiteHistory]) -> int | None:
-    """The operator begins at the entrance, and goes to the next tablet if `sortie` objects.
-
-    If it objects on all, the operator takes the one for which it has reported the most entries.
-    """
-    plan, entry_counts = mission.plan, {}
-    for node_id in sorted(histories, key=lambda n: plan.get_start_position(n) != plan.entrance):
-        gaps = find_history_gaps(histories[node_id])
-        if not gaps.descriptions:
-            return node_id
-        entry_counts[node_id] = gaps.entry_count, has_tablet_views(mission, node_id)
-    return max(entry_counts, key=entry_counts.__getitem__, default=None)
 
 
 def _list_landed_replicas(

@@ -1,7 +1,7 @@
 """Prepares a tablet's disk for a later sortie, while its node is not running."""
 
 from contextlib import suppress
-from typing import NamedTuple
+from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.map_writer import MapWriter
@@ -16,27 +16,18 @@ from tilemesh.replication.checkpoint.lineage import includes_view
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.witness import initialize_witness
 
-_MAX_NAMED_COUNT = 10
+_MAX_NAMED_COUNT: Final = 10
 
 
-class HistoryGaps(NamedTuple):
-    """Why a checkpoint from one tablet may lack acknowledged deltas."""
-
-    descriptions: list[str]
-    entry_count: int
-    """Of the last sortie's logs, those that the tablet can replay."""
-
-
-def find_history_gaps(history: SiteHistory) -> HistoryGaps:
-    """Verify the files of the last sortie, and rebuild what can be.
+def list_history_gaps(history: SiteHistory) -> list[str]:
+    """Rebuild what the last sortie's files lack, and describe why deltas may still be missing.
 
     A single tablet has confirmed every acknowledged delta, so its logs need not be final.
     """
     plan, descriptions = history.plan, []
     sortie, tiles = plan.sortie.number, range(plan.grid.tile_count)
-    open_shards, trees = history.list_open_shards(sortie), history.open_archive(sortie).trees
+    open_shards = history.list_open_shards(sortie)
     missing_tiles = [tile for tile in tiles if history.read_start(sortie, tile) is None]
-    entry_count = sum(history.find_replayable_end(n, tree.end).index for n, tree in trees.items())
     if history.is_archive_damaged(sortie):
         descriptions.append(
             f"its archive of sortie {sortie} is damaged, in the logs of shards "
@@ -44,15 +35,15 @@ def find_history_gaps(history: SiteHistory) -> HistoryGaps:
         )
     elif open_shards and len(plan.tablet_ids) > 1:
         descriptions.append(
-            f"its archive of sortie {sortie} has {entry_count} entries, but not the ends of the "
-            f"logs of shards {format_numbers(open_shards)}"
+            f"its archive of sortie {sortie} lacks the ends of the logs of shards "
+            f"{format_numbers(open_shards)}"
         )
     if missing_tiles:
         descriptions.append(
             f"it lacks the states with which sortie {sortie} started tiles "
             f"{format_numbers(missing_tiles)}, and cannot rebuild them"
         )
-    return HistoryGaps(descriptions, entry_count)
+    return descriptions
 
 
 def format_numbers(numbers: list[int]) -> str:

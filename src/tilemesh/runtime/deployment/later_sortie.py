@@ -16,7 +16,7 @@ from typing import Final
 import msgspec
 from msgspec.structs import replace
 
-from tilemesh.nodes.tablet.sortie_start import find_history_gaps, prepare_tablet
+from tilemesh.nodes.tablet.sortie_start import list_history_gaps, prepare_tablet
 from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.replication.archive.deadline import compute_closing_time
 from tilemesh.replication.registers.writes import Write
@@ -148,7 +148,7 @@ class SiteDirectory:
                     history.add_history(open_history(source.get_database_path(name), plan))
                 history.add_history(open_carried_history(source, plan))
                 self._gathered_writes |= import_replica_disks(history, source, plan.replica_ids)
-            return find_history_gaps(history).descriptions
+            return list_history_gaps(history)
 
     def prepare_sortie(
         self, world: World, hosts: Sequence[Host] | None, output: RunDirectory, allows_blank: bool
