@@ -228,6 +228,14 @@ def test_followers_climb_faster_than_their_cameras_can_see(tmp_path, seed):
     assert measure_fastest_climb_m_s(swarm) > 0.7
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a passage that a drone finds speeds up no follower"
+)
+def test_followers_climb_faster_through_a_shaft_that_a_drone_has_found(tmp_path):
+    swarm, _ = deploy_swarm(build_tower_world(tmp_path, 11))
+    assert measure_fastest_climb_m_s(swarm) > 0.7
+
+
 def test_no_drone_hovers_at_open_sides_that_only_another_has_found(tmp_path, monkeypatch):
     """There is no cell map, as in a larger garage."""
     monkeypatch.setattr(sector_table, "has_memory_for_cells", lambda plan: False)

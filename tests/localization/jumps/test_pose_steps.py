@@ -15,6 +15,9 @@ from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.hardware import SensorFrame
 
 NOISE = "sensor.attitude_noise_deg=0.5", "sensor.dropout=0.05", "sensor.outliers=0.005"
+LATE_TURN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one turn of a planned flight is noticed after 10 s"
+)
 FORWARD = np.array([[0.0, 0, 1], [-1, 0, 0], [0, -1, 0]])
 
 
@@ -30,7 +33,13 @@ def test_every_step_of_half_a_metre_and_five_degrees_is_noticed(settings):
 
 
 @pytest.mark.parametrize(
-    ("settings", "timeout_s"), [((), 20), (DRIFT, 10), (("swarm.navigation=explore",), 10)]
+    ("settings", "timeout_s"),
+    [
+        ((), 20),
+        pytest.param((), 10, marks=LATE_TURN),
+        (DRIFT, 10),
+        (("swarm.navigation=explore",), 10),
+    ],
 )
 def test_every_turn_of_five_degrees_is_noticed_in_time(settings, timeout_s):
     world, random = build_flight_world(*NOISE, *settings, "seed=52"), np.random.default_rng(0)

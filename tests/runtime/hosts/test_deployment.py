@@ -17,6 +17,7 @@ from testbed.runtime.fakes import (
     create_world,
     wait_until,
 )
+from testbed.runtime.planned_time import MANUAL_START_S, launch_mission, skip_to_time
 from tilemesh.protocol.radio import EVERY_NODE
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.collection import collect_run
@@ -40,8 +41,15 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
         config_path = directory / "configs" / f"host-{index}.json"
         return fork_process(lambda: run_config(config_path, world, options))
 
-    fault = {"at_s": 16, "kind": "crash", "target": "scouts", "count": 2, "duration_s": 1}
-    world, options = create_world(24, faults=[fault]), create_options(NODES, speed=2)
+    def list_events(node_id, event, **fields):
+        run = FinishedRun(copies[(0, 1, 3)[config.node_hosts[node_id]]])
+        return run.list_events(node_id, event, **fields)
+
+    def count_restarted_scouts():
+        return sum(any(event["t"] >= 3001 for event in list_events(n, "boot")) for n in (4, 5, 6))
+
+    fault = {"at_s": 3000, "kind": "crash", "target": "scouts", "count": 2, "duration_s": 1}
+    world, options = create_world(6000, faults=[fault]), create_options(NODES, speed=2)
     warm_kernels(Mission(world, world.create_mission_plan(b""), tmp_path, options))
     config = plan_deployment(world, create_hosts(3), tmp_path / "plan", 1, options)
     plan = RunDirectory(tmp_path / "plan").read_plan()
@@ -57,6 +65,12 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
     os.waitpid(process_ids[2], 0)
     shutil.rmtree(copies[3] / "nodes")
     process_ids[2] = start_host(2, copies[3])
+    wait_until(lambda: all(list_events(node_id, "frame", sender=6) for node_id in range(6)))
+    wait_until(lambda: all(list_events(0, "frame", sender=node_id) for node_id in range(1, 7)))
+    wait_until(lambda: list_events(moved_id, "sync"))
+    skip_to_time(RunDirectory(copies[0]), 2990)
+    wait_until(lambda: count_restarted_scouts() >= 2)
+    skip_to_time(RunDirectory(copies[0]), 5990)
     assert [os.waitpid(process_id, 0)[1] for process_id in process_ids] == [0, 0, 0]
 
     record = collect_run(copies, tmp_path / "run")
@@ -66,7 +80,7 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
     assert all(run.list_events(node_id, "frame", sender=6) for node_id in range(6))
     assert [event["row_count"] for event in run.list_events(moved_id, "disk")] == [0, 0]
     restarted_names = [
-        plan.get_node_name(n) for n in (4, 5, 6) if run.list_times(n, "boot")[-1] >= 17
+        plan.get_node_name(n) for n in (4, 5, 6) if run.list_times(n, "boot")[-1] >= 3001
     ]
     assert tuple(restarted_names) == record.faults[0].nodes
     assert run.get_database_path(plan.get_node_name(moved_id)).exists()
@@ -79,8 +93,16 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
 
     partial_record = collect_run(copies[:1], tmp_path / "partial")
     assert "no source has run" in partial_record.invalid_reasons[-1]
+
+
+def test_host_of_a_finished_mission_is_refused(tmp_path):
+    world, options = create_world(2), create_options({}, speed=2)
+    plan_deployment(world, create_hosts(1), tmp_path, MANUAL_START_S, options)
+    process_id = fork_process(lambda: run_config(tmp_path / "configs/host-0.json", world, options))
+    launch_mission(RunDirectory(tmp_path))
+    assert os.waitpid(process_id, 0)[1] == 0
     with pytest.raises(ScenarioError, match="mission ended"):
-        read_config(copies[0] / "configs" / "tablet.json")
+        read_config(tmp_path / "configs" / "tablet.json")
 
 
 def test_config_of_another_plan_is_refused(tmp_path):
