@@ -1,10 +1,14 @@
 """On a large site, verification takes no memory from a growing map."""
 
+from unittest import mock
+
 import pytest
 
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.nodes.scout import verification_writer
 from tilemesh.nodes.scout.verification_writer import VerificationWriter
+from tilemesh.nodes.tablet.archiver import Archiver
+from tilemesh.replication.raft.leader import Leader
 
 
 @pytest.mark.parametrize(
@@ -24,3 +28,15 @@ def test_frames_are_evidence_on_a_small_site_or_with_the_permit(
     )
     start_swarm().run_for(10)
     assert bool(times_s) == is_collected
+
+
+def test_late_error_radius_is_written_once_while_it_is_withheld(start_swarm, monkeypatch):
+    monkeypatch.setattr(Archiver, "record_withholding", lambda *_: None)
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda _: [0])
+    swarm = start_swarm("swarm.replicas=5", "swarm.drones=7")
+    swarm.run_for(15)
+    writer = swarm.get_node(swarm.scout_ids[0])._verification
+    with mock.patch.object(writer, "_create_delta", wraps=writer._create_delta) as create_delta:
+        writer._late_radii_m[0] = 1.0
+        swarm.run_for(20)
+    assert [call.args[4].uncertainty_m for call in create_delta.call_args_list].count(1.0) == 1

@@ -297,7 +297,11 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         return delta
 
     def _record_commit(self, delta: FrozenDelta, version: int) -> None:
-        """Nothing depends on it: the next write of the tile reads its base."""
+        """The next write of the tile reads its base, so only a late radius depends on it."""
+        if radius_m := self._late_radii_m.get(delta.submit.tile):
+            decoded = self._context.model.decode_delta(delta.submit.payload, _BLANK_VIEW)
+            if decoded.pose_error >= PoseError.from_radius(radius_m):
+                del self._late_radii_m[delta.submit.tile]
 
     def _release_evidence(self, delta: FrozenDelta) -> None:
         """The payload is all the evidence."""
@@ -306,16 +310,15 @@ class VerificationWriter(TileWriter[FrozenDelta]):
         """The verdicts of a refused delta are written again, on a newer base."""
         submit = delta.submit
         self._ledger.record_outcome(submit, outcome)
-        if outcome.status == Status.APPLIED and submit.tile not in self._late_radii_m:
+        if outcome.status == Status.APPLIED:
             return
         decoded = self._context.model.decode_delta(submit.payload, _BLANK_VIEW)
         assert decoded.verdicts
-        if outcome.status == Status.APPLIED:
-            if decoded.pose_error >= PoseError.from_radius(self._late_radii_m[submit.tile]):
-                del self._late_radii_m[submit.tile]
-        elif decoded.verdicts.values.any():
+        radius_m = decoded.pose_error.radius_code * UNCERTAINTY_UNIT_M
+        if decoded.verdicts.values.any():
             self.store.add_closed_verdicts(submit.tile, decoded.verdicts)
             entry = self._tiles.setdefault(submit.tile, _Tile(-math.inf))
             entry.is_contradicted, entry.replaces = True, submit.delta_id
-            radius_m = decoded.pose_error.radius_code * UNCERTAINTY_UNIT_M
             entry.uncertainty_m = max(entry.uncertainty_m, radius_m)
+        elif radius_m:
+            self._late_radii_m[submit.tile] = max(radius_m, self._late_radii_m.get(submit.tile, 0))
