@@ -8,8 +8,10 @@ of its flight is left by then. In that case, all its drones are scouts.
 import math
 from typing import Final, NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
+from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import Sortie, compute_closing_margin, count_sortie_epochs
 from tilemesh.scenario.schema import Scenario, SortieSection, SwarmSection
 
@@ -31,7 +33,8 @@ class Launch(NamedTuple):
     """Of the next logs. No node runs from `idle_s` until then. Each may be infinite."""
 
 
-def list_launches(scenario: Scenario) -> list[Launch]:
+def list_launches(scenario: Scenario, site_offset: Vector = (0, 0, 0)) -> list[Launch]:
+    """Regions are converted to the map's coordinates, whose origin is at `site_offset`."""
     first, launches, drone_offset, first_epoch = scenario.swarm, list[Launch](), 0, 0
     radio_time_s, host_number, busy_until_s = first.radio_time_s or math.inf, 0, 0.0
     writing_s = min(
@@ -40,7 +43,11 @@ def list_launches(scenario: Scenario) -> list[Launch]:
     sections = SortieSection(0, first.drones, replicas=first.replicas), *scenario.sorties
     for number, section in enumerate(sections):
         at_s, swarm = section.at_s, replace(first, drones=section.drones, replicas=section.replicas)
-        sortie = Sortie(number, at_s, drone_offset, first_epoch, region=section.region)
+        region = None
+        if section.region:
+            low, high = np.subtract(section.region, site_offset).tolist()
+            region = tuple(low), tuple(high)
+        sortie = Sortie(number, at_s, drone_offset, first_epoch, region=region)
         earlier_numbers = (item.sortie.number for item in launches if item.sortie.has_logs)
         sortie = replace(sortie, earlier_numbers=tuple(earlier_numbers))
         if at_s < busy_until_s:

@@ -60,7 +60,7 @@ class World:
         )
         self.recording = recording
         self.entrances = flight_plan.stations[0].position, *building.extra_entrances
-        self.launches = list_launches(scenario)
+        self.launches = list_launches(scenario, building.site_offset)
         self.launch = self.launches[0]
         """That of the drones in `flight_plan`; see `select_sortie`."""
         collapses = dict(generate_collapses(scenario, flight_plan))
@@ -334,7 +334,8 @@ def build_planned_world(scenario: Scenario, plan: MissionPlan) -> World:
 
     if scenario.building.kind == "mesh":
         building = apply_floors(load_building(scenario))
-        return plan_world(scenario, replace(building, entrance=plan.entrance))
+        building = replace(building, entrance=plan.entrance)
+        return World(scenario, building, plan_flights(scenario, building))
     if scenario.building.kind == "recording":
         recording = Recording(scenario, is_stored=True)
         building = apply_floors(recording.create_building())
@@ -347,7 +348,7 @@ def plan_world(scenario: Scenario, building: Building) -> World:
     search_bounds = compute_search_bounds(scenario, building)
     create_grid(search_bounds, scenario.model.tile_m)  # Refuses an excess before planning.
     check_host_limits(np.ptp(search_bounds, axis=0), building.generated)
-    low, high = np.round(search_bounds, 2).tolist()
+    low, high = np.round(np.add(search_bounds, building.site_offset), 2).tolist()
     for index, region in enumerate(section.region for section in scenario.sorties):
         if region and (np.minimum(region[1], high) <= np.maximum(region[0], low)).any():
             raise ScenarioError(f"sorties[{index}].region is outside the box from {low} to {high}")

@@ -66,6 +66,19 @@ def test_robot_in_view_is_omitted_and_the_room_is_kept(tmp_path, part, is_bag, r
         assert (frame.depth[~is_part] > 0).mean() > 0.98
 
 
+@pytest.mark.parametrize("dropout", [0.3, 0.5, 0.7])
+def test_robot_with_missing_readings_is_omitted(tmp_path, dropout):
+    mesh, capture = create_boxes(*PARTS["bumper"]), render_drive()
+    rays = compute_pixel_rays(80, 60, INTRINSICS)
+    part_m = MeshRayCaster(mesh.vertices, mesh.faces).cast(np.zeros(3), rays)[0].reshape(60, 80)
+    depths_m, is_part = np.minimum(capture.depths_m, part_m), np.isfinite(part_m)
+    depths_m[is_part & (np.random.default_rng(1).random(depths_m.shape) < dropout)] = 0
+    capture = add_noise(replace(capture, depths_m=depths_m), 0)
+    frame = open_world(write_tum(tmp_path, capture)).recording.frames[-1]
+    assert not frame.depth[is_part].any()
+    assert (frame.depth[~is_part] > 0).mean() > 0.98
+
+
 @pytest.mark.parametrize("attitude_error_deg", [0, 2, -2])
 @pytest.mark.parametrize(("height_m", "pitch_rad"), [(0.12, 0), (0.5, 0), (0.3, 0.6), (1.2, 0.3)])
 def test_floor_under_a_ground_robot_is_kept(tmp_path, height_m, pitch_rad, attitude_error_deg):

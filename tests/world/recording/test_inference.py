@@ -100,6 +100,18 @@ def test_poses_in_another_unit_need_the_scale(tmp_path, scale):
     assert_shows_room(open_world({**building, "scale": scale}))
 
 
+@pytest.mark.parametrize("scale", [0.001, 0.01, 0.0254, 0.3048])
+def test_poses_in_another_unit_are_not_taken_for_other_axes(tmp_path, scale):
+    angles = np.linspace(0, 2 * np.pi, 100, endpoint=False)
+    x, y, z = 4 + 2 * np.cos(angles), 3 + 1.4 * np.sin(angles), 1.2 + 0.2 * np.sin(3 * angles)
+    yaws, pitches = angles + 1.57 + 0.3 * np.sin(5 * angles), 0.2 + 0.15 * np.sin(4 * angles)
+    rotations = Rotation.from_euler("ZY", np.column_stack([yaws, pitches])) * OPTICAL_AXES
+    capture = render_capture(np.column_stack([x, y, z]), rotations)
+    building = write_tum(tmp_path, replace(capture, positions=capture.positions / scale))
+    with pytest.raises(ScenarioError, match=r"building\.scale if the poses are not in metres"):
+        open_world(building | {"depth_scale": 5000, "up_axis": "z"})
+
+
 @pytest.mark.parametrize(
     ("poses", "note"),
     [

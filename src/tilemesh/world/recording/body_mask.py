@@ -21,7 +21,8 @@ _MIN_SAMPLE_COUNT: Final = 5
 _DEPTH_TOLERANCE: Final = 0.05
 _MIN_CONSTANT_SHARE: Final = 0.6
 _MIN_VACATED_SHARE: Final = 0.4
-"""Both are shares of the sampled frames."""
+"""Both are shares of the sampled frames that have a reading at the pixel."""
+_MIN_VACATED_COUNT: Final = 4
 _VIEWER_DISTANCES_M: Final = np.outer([-1, 1], [0.1, 0.2, 0.35, 0.5, 0.75, 1, 1.5, 2, 3]).ravel()
 _METRES_PER_RADIAN: Final = 0.5
 _MIN_CLEARANCE_M: Final = 0.08
@@ -48,9 +49,12 @@ def find_body(frames: RecordedFrames) -> RgbdImage | None:
     if len(depths) < _MIN_SAMPLE_COUNT:
         return None
     stack = np.array(list(depths.values()))
-    median = np.median(stack, axis=0)
+    # Dark or very near surface often has no reading.
+    reading_counts = np.count_nonzero(stack, axis=0)
+    median = np.nanmedian(np.where((stack > 0) | (reading_counts == 0), stack, np.nan), axis=0)
     is_typical = np.abs(stack - median) < _DEPTH_TOLERANCE * median
-    if not (is_constant := is_typical.mean(axis=0) >= _MIN_CONSTANT_SHARE).any():
+    min_counts = np.maximum(_MIN_CONSTANT_SHARE * reading_counts, 1)
+    if not (is_constant := is_typical.sum(axis=0) >= min_counts).any():
         return None
     rays = compute_pixel_rays(median.shape[1], median.shape[0], first.intrinsics)
     points = (rays * median.reshape(-1, 1))[is_constant.ravel()] / frames.records["depth_scale"][0]
@@ -65,7 +69,9 @@ def find_body(frames: RecordedFrames) -> RgbdImage | None:
         ]
         is_vacated.append(is_shown & np.any(passes, axis=0))
     is_body = is_constant.copy()
-    is_body[is_constant] = np.mean(is_vacated, axis=0) >= _MIN_VACATED_SHARE
+    is_body[is_constant] = np.sum(is_vacated, axis=0) >= (
+        _MIN_VACATED_SHARE * reading_counts[is_constant]
+    ).clip(_MIN_VACATED_COUNT)
     # At the carrier's corners and the image's edges, other frames give no evidence.
     for _ in range(int(_GROWTH_RAD * first.intrinsics[0])):
         is_body |= is_constant & (median < _MAX_DEPTH_RATIO * maximum_filter(median * is_body, 3))

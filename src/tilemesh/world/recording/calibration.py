@@ -5,6 +5,7 @@ hypothesis is rejected if another has a clearly smaller error on the points that
 """
 
 import itertools
+from collections.abc import Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
@@ -21,6 +22,7 @@ from tilemesh.world.recording.required_keys import RequiredKey
 TUM_DEPTH_SCALE: Final = 5000.0
 _COMMON_DEPTH_SCALES: Final = (TUM_DEPTH_SCALE, 1000.0, 1.0)
 _OTHER_DEPTH_SCALES: Final = (4000.0, 10_000.0, 6553.5, 256.0, 100.0)
+_POSE_UNITS_M: Final = (0.001, 0.01, 0.0254, 0.3048)
 _PLAUSIBLE_MEDIAN_DEPTH_M: Final = (0.25, 15.0)
 _SCALE_TOLERANCE: Final = 0.12
 """As a log ratio. It exceeds the scale error of visual-inertial odometry."""
@@ -89,11 +91,15 @@ class FramePair(NamedTuple):
 
 
 def guess_convention(
-    frames: RecordedFrames, depth_scale: float | None
+    frames: RecordedFrames, depth_scale: float | None, pose_units_m: Sequence[float] = ()
 ) -> tuple[PoseConvention, float]:
-    """Return the preferred convention and depth scale that no other is clearly better than."""
+    """Return the preferred convention and depth scale that no other is clearly better than.
+
+    Poses in one of `pose_units_m` cannot pass for another convention.
+    """
     pairs = select_pairs(frames, is_contiguous=False)
     scales, _ = _list_scales(frames, pairs, depth_scale)
+    scales = np.append(scales, np.outer(pose_units_m, depth_scale or scales[0]))
     errors = [_measure_errors(item.convert_frames(frames), pairs, scales) for item in _CONVENTIONS]
     index, scale_index = divmod(_find_consistent(np.concatenate(errors)).argmax(), len(scales))
     return _CONVENTIONS[index], float(scales[scale_index])
@@ -120,7 +126,7 @@ def calibrate_frames(frames: RecordedFrames, depth_scale: float | None) -> Recor
     pairs = select_pairs(frames, is_contiguous=False)
     scales, (min_scale, max_scale) = _list_scales(frames, pairs, depth_scale)
     known_scales = scales[:-1].tolist()
-    convention, _ = guess_convention(frames, depth_scale)
+    convention, _ = guess_convention(frames, depth_scale, _POSE_UNITS_M)
     frames = convention.convert_frames(frames)
     # The range extends to the scales that poses in millimetres would suggest.
     scales = np.append(np.geomspace(min_scale / 1000, max_scale, 140), scales)
