@@ -5,13 +5,11 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Final, NamedTuple
 
-from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.nodes.tablet.store import MAX_RECORD_AGE_S, TabletStore
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.run_directory import RunDirectory
 
-MAX_RECORD_AGE_S: Final = 5.0
-"""A running tablet stores a status every second."""
 _MAX_START_DELAY_S: Final = 30.0
 """A tablet that starts at most this much later has missed no change."""
 

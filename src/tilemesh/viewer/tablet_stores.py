@@ -3,7 +3,7 @@
 from pathlib import Path
 from typing import Final
 
-from tilemesh.nodes.tablet.store import MapLayout
+from tilemesh.nodes.tablet.store import MAX_RECORD_AGE_S, MapLayout
 from tilemesh.replication.registers.writes import Namespace
 from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.replication.storage.owner import ForeignDataError
@@ -12,7 +12,7 @@ from tilemesh.scenario.launches import list_launches
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import MapArchive
 from tilemesh.viewer.marker_numbers import TabletSlot
-from tilemesh.viewer.record_spans import MAX_RECORD_AGE_S, read_record_spans
+from tilemesh.viewer.record_spans import read_record_spans
 from tilemesh.viewer.sortie_coverage import SortieSchedule
 
 _SHOWN_NAMESPACES: Final = (Namespace.MARKER, Namespace.SITE, Namespace.FINDING_STATE)

@@ -29,10 +29,15 @@ from tilemesh.replication.storage.failures import (
     drop_page_cache,
     read_schema,
 )
-from tilemesh.replication.storage.owner import Owner, may_salvage
+from tilemesh.replication.storage.owner import OWNER, Owner, may_salvage
 from tilemesh.replication.witness import VOTES
 
 _CHECK_INTERVAL_S: Final = 15.0
+_MAX_WHOLE_CHECK_BYTES: Final = 32_000_000
+"""Of a larger database, each check reads the small tables and some rows of the others."""
+_SCANNED_ROW_COUNTS: Final = {"views": 2048, "statuses": 256}
+_THINNING_AGE_S: Final = 3600.0
+_THINNED_STATUS_COUNT: Final = 64
 _LOAD_ATTEMPT_COUNT: Final = 4
 _logger = logging.getLogger(__name__)
 
@@ -53,7 +58,8 @@ class MapWriter:
         self._unsynced_views: list[StoredView] = []
         self._synced_status: SwarmStatus | None = None
         self._is_initialized = False
-        self._check_s = 0.0
+        self._check_s = self._thinned_s = 0.0
+        self._scanned_ids = dict.fromkeys(_SCANNED_ROW_COUNTS, 0)
         self.load()
 
     def get_stored_time(self) -> float:
@@ -132,8 +138,13 @@ class MapWriter:
         """Appends alone never read the older pages."""
         database = self._disk.database
         drop_page_cache(database)
-        check_database(database)
+        query = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+        is_large = database.execute(query).fetchone()[0] > _MAX_WHOLE_CHECK_BYTES
+        tables = ["layout", OWNER.name, *[VOTES.name] * (VOTES.schema in read_schema(database))]
+        check_database(database, tables if is_large else ())
         store = TabletStore(database)
+        for table, count in _SCANNED_ROW_COUNTS.items() if is_large else ():
+            self._scanned_ids[table] = store.scan_rows(table, self._scanned_ids[table], count)
         for view in list(self.newest_views.values()):
             if view.sequence <= self._synced_sequence and not store.has_view(view):
                 # A running reader that has skipped the damaged row reads only later ones.
@@ -153,6 +164,9 @@ class MapWriter:
                 store.append_view(*view[1:], sequence=view.sequence)
             if self.status and self.status is not self._synced_status:
                 store.append_status(self.status)
+                if (end_s := self.status.t - _THINNING_AGE_S) > self._thinned_s:
+                    count = _THINNED_STATUS_COUNT
+                    self._thinned_s = store.thin_statuses(self._thinned_s, end_s, count)
             self._disk.sync()
         except DATABASE_ERRORS as error:
             return self._handle_error(error)

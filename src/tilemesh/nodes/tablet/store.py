@@ -9,9 +9,10 @@ import logging
 import math
 import sqlite3
 import zlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, suppress
 from enum import IntEnum
+from itertools import pairwise
 from typing import Annotated, Any, Final, NamedTuple
 
 import msgspec
@@ -32,6 +33,8 @@ FORMAT_VERSION: Final = 4
 """Version 2 lacks the owner record and the index `view_tiles`. See also `earlier_statuses`."""
 FORMAT: Final = DatabaseFormat("tablet", FORMAT_VERSION, (1, 2, 3))
 
+MAX_RECORD_AGE_S: Final = 5.0
+"""A running tablet stores a status every second. Of old ones, it keeps one in this time."""
 _SCHEMA: Final = (
     "CREATE TABLE IF NOT EXISTS layout (id INTEGER PRIMARY KEY CHECK (id = 0), value BLOB)",
     "CREATE TABLE IF NOT EXISTS views (sequence INTEGER PRIMARY KEY, t REAL, tile INTEGER,"
@@ -302,6 +305,28 @@ class TabletStore:
             "INSERT OR REPLACE INTO statuses VALUES (?, ?, ?)", (*values, _compute_checksum(values))
         )
 
+    def thin_statuses(self, start_s: float, end_s: float, max_count: int) -> float:
+        """Delete up to `max_count` that leave no gap over `MAX_RECORD_AGE_S`.
+
+        Return the `start_s` of the next call.
+        """
+        query = "SELECT CAST(t AS REAL) FROM statuses WHERE t BETWEEN ? AND ? ORDER BY t LIMIT ?"
+        times_s = [t for (t,) in self._database.execute(query, (start_s, end_s, max_count))]
+        kept_s = times_s[0] if times_s else start_s
+        for t, next_s in pairwise(times_s[1:]):
+            if next_s - kept_s <= MAX_RECORD_AGE_S:
+                self._database.execute("DELETE FROM statuses WHERE t = ?", (t,))
+            else:
+                kept_s = t
+        return kept_s
+
+    def scan_rows(self, table: str, after_id: int, max_count: int) -> int:
+        """Read the pages of some rows, and return the `after_id` of the next call; 0 at the end."""
+        blob = "data" if table == "views" else "value"
+        query = f"SELECT rowid, CAST({blob} AS BLOB) FROM {table} WHERE rowid > ? LIMIT ?"
+        row_ids = [row[0] for row in self._database.execute(query, (after_id, max_count))]
+        return row_ids[-1] if len(row_ids) == max_count else 0
+
     def read_last_sequence(self) -> int:
         return self._database.execute("SELECT max(sequence) FROM views").fetchone()[0] or 0
 
@@ -408,10 +433,13 @@ class TabletStore:
                 yield _decode_status(row[1])
 
 
-def check_database(database: sqlite3.Connection) -> None:
-    """Raise one of `DATABASE_ERRORS` unless the header, the schema and all pages are intact."""
+def check_database(database: sqlite3.Connection, tables: Sequence[str] = ()) -> None:
+    """Raise one of `DATABASE_ERRORS` unless the header, the schema and all pages are intact.
+
+    `tables` limits the pages.
+    """
     FORMAT.read_version(database)
-    failures.check_structure(database, _build_known_schema())
+    failures.check_structure(database, _build_known_schema(), tables)
 
 
 @functools.cache

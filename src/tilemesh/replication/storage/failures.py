@@ -6,7 +6,7 @@ and both a missing permission and a damaged header as `SQLITE_READONLY`.
 
 import os
 import sqlite3
-from collections.abc import Callable, Set
+from collections.abc import Callable, Sequence, Set
 from contextlib import closing
 from enum import StrEnum
 from typing import Final
@@ -142,16 +142,19 @@ def read_schema(database: sqlite3.Connection) -> set[str]:
     return {statement.decode(errors="replace") for (statement,) in rows}
 
 
-def check_structure(database: sqlite3.Connection, known_schema: Set[str]) -> None:
+def check_structure(
+    database: sqlite3.Connection, known_schema: Set[str], tables: Sequence[str] = ()
+) -> None:
     """Raise one of `DATABASE_ERRORS` for a damaged page, index or CREATE statement.
 
-    A damaged index can hide a row, which no checksum would show.
+    A damaged index can hide a row, which no checksum would show. `tables` limits the pages.
     """
     if unknown_statements := read_schema(database) - known_schema:
         raise sqlite3.DatabaseError(f"the schema has unknown statements: {unknown_statements}")
-    (result,) = database.execute("PRAGMA integrity_check(1)").fetchall()[0]
-    if result != "ok":
-        raise sqlite3.DatabaseError(result)
+    for argument in tables or ("1",):
+        (result,) = database.execute(f"PRAGMA integrity_check({argument})").fetchall()[0]
+        if result != "ok":
+            raise sqlite3.DatabaseError(result)
 
 
 def _raise_if_locked(code: int, remaining_count: int, page_count: int) -> None:
