@@ -25,7 +25,14 @@ from tilemesh.viewer.findings.catalog import Entry
 from tilemesh.viewer.findings.records import FindingState
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.marker_numbers import BlockSequence, NumberPool, TabletSlot
-from tilemesh.viewer.markers import Marker, MarkerContent, MarkerEntry, MarkerKind, MarkerValue
+from tilemesh.viewer.markers import (
+    DeletedMarker,
+    Marker,
+    MarkerContent,
+    MarkerEntry,
+    MarkerKind,
+    MarkerValue,
+)
 from tilemesh.viewer.number_agreement import FINAL_ROUND, FIRST_ROUND, Vote
 from tilemesh.viewer.priority_register import REGION_KEY, decode_regions, encode_region
 from tilemesh.viewer.site_register import (
@@ -113,6 +120,9 @@ class AnnotationStore:
 
     def read_markers(self) -> list[Marker]:
         return self.read_marker_list().markers
+
+    def list_deleted_markers(self) -> list[DeletedMarker]:
+        return [e.deletion for e in self._list_entries(self._file.read_content()) if e.deletion]
 
     def read_marker_list(self) -> MarkerList:
         content = self._file.read_content()
@@ -357,7 +367,7 @@ class AnnotationStore:
         """
         registers, unnumbered_count = content.registers, 0
         min_t = self._schedule.start_s if self._list_missing_sorties(content) else -math.inf
-        for key, value, _, is_saved, marker in self._list_entries(content):
+        for key, value, _, is_saved, marker, _ in self._list_entries(content):
             votes, vote = number_agreement.list_votes(registers, key), None
             if not marker or (votes and votes[0].round_index == FINAL_ROUND):
                 continue

@@ -5,11 +5,14 @@ import itertools
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import Final
 
 import numpy as np
 
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import TileGrid, Vector
+
+_LEVEL_TOLERANCE_M: Final = 0.3
 
 
 @dataclass(frozen=True)
@@ -41,6 +44,11 @@ def list_floors(layout: MapLayout) -> list[Floor]:
 
 def find_floor_index(layout: MapLayout, z: float) -> int:
     return max(0, bisect.bisect_right(layout.floor_levels_m, z) - 1)
+
+
+def find_surface_floor_index(layout: MapLayout, z: float) -> int:
+    """For a point on mapped floor, which may lie just under its level, or have sagged."""
+    return find_floor_index(layout, z + _LEVEL_TOLERANCE_M)
 
 
 def find_tile_range(grid: TileGrid, axis: int, low_m: float, high_m: float) -> range:

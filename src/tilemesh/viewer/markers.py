@@ -111,6 +111,12 @@ class Marker(MarkerVersion):
         ]
 
 
+@dataclass(frozen=True)
+class DeletedMarker:
+    id: int
+    revision: int
+
+
 class MarkerEntry(NamedTuple):
     """One marker's register."""
 
@@ -122,6 +128,7 @@ class MarkerEntry(NamedTuple):
     is_saved: bool
     marker: Marker | None
     """None if it is deleted."""
+    deletion: DeletedMarker | None = None
 
 
 def derive_key(idempotency_key: str) -> bytes:
@@ -204,19 +211,22 @@ def list_entries(registers: Registers, saved_ids: Set[bytes]) -> list[MarkerEntr
         # Earlier releases used a marker's first number as its id.
         earlier_ids = issued if first.tablet is None else ()
         is_saved, marker = siblings.keys() <= saved_ids, None
+        marker_id = next(n for n in (*earlier_ids, derived_id) if n not in ambiguous_ids)
+        revision = sum(join_versions(siblings.values()).values()) + value.revision_offset
         if distinct_versions := _list_distinct_versions(values):
             marker = Marker(
                 **vars(distinct_versions[0]),
-                id=next(n for n in (*earlier_ids, derived_id) if n not in ambiguous_ids),
+                id=marker_id,
                 number=next(iter(numbers), None),
                 t=value.t,
                 created_at=_format_time(value.created_at),
-                revision=sum(join_versions(siblings.values()).values()) + value.revision_offset,
+                revision=revision,
                 conflicts=tuple(distinct_versions[1:]),
                 is_saved=is_saved,
             )
         ids = frozenset((*numbers, derived_id)) - ambiguous_ids
-        entries.append(MarkerEntry(key, value, ids, is_saved, marker))
+        deletion = None if marker else DeletedMarker(marker_id, revision)
+        entries.append(MarkerEntry(key, value, ids, is_saved, marker, deletion))
     return entries
 
 

@@ -66,12 +66,14 @@ def test_deletion_during_an_outage_of_the_server_arrives_after_it(url, store, tm
     with serve_tak(tmp_path, port), closing(connection):
         subscriber = Subscriber(port)
         with closing(subscriber.socket):
-            connection.send_items(reader.read_items()[0], is_partial=True)
+            items = reader.read_items()
+            connection.send_items({uid: item for uid, item in items.items() if item})
             subscriber.wait_for_event("detail/contact[@callsign='Hazard 2, floor 0']")
             assert not any(f"-{marker_id}-" in e.get("uid") for e in subscriber.list_events())
-            connection.send_items(reader.read_items()[0], is_partial=False)
-            deletion = subscriber.wait_for_event("detail/__forcedelete")
-    assert deletion.find("detail/link").get("uid").endswith(f"-marker-{marker_id}-0")
+            connection.send_items(items)
+            (uid,) = (uid for uid in items if uid.endswith(f"-marker-{marker_id}-0"))
+            deletion = subscriber.wait_for_event(f"detail/link[@uid='{uid}']")
+    assert deletion.find("detail/__forcedelete") is not None
 
 
 def test_tls_server_must_have_a_trusted_certificate(url, tmp_path):

@@ -15,7 +15,7 @@ from tilemesh.viewer.api.flight_order import OrderDependency, OrderProgress
 from tilemesh.viewer.api.recovery import StalledRegion, list_shard_floors, list_stalled_regions
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND
 from tilemesh.viewer.floor_warnings import find_gap_start
-from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.markers import DeletedMarker, Marker
 from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes, OlderFloor
 from tilemesh.viewer.sorties import SortieStart, list_sorties
 from tilemesh.viewer.stairs import STAIRS_LABEL
@@ -231,6 +231,12 @@ def get_layout(tablet_map: MapDependency, clock: ClockDependency) -> Layout:
         epoch_stride=EPOCH_STRIDE,
         is_exploring=tablet_map.layout.is_exploring,
     )
+
+
+@router.get("/deleted-markers", tags=["annotations"])
+def list_deleted_markers(tablet_map: MapDependency) -> list[DeletedMarker]:
+    """For a program that has passed markers on, and may have missed their deletion."""
+    return tablet_map.annotations.list_deleted_markers()
 
 
 @router.get("/status")

@@ -16,12 +16,11 @@ from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.exports.printed_lists import Line, PrintedList, wrap_entry
 from tilemesh.viewer.exports.printed_spaces import HOLE_ZORDER
 from tilemesh.viewer.exports.printed_symbols import Symbol
-from tilemesh.viewer.floors import Floor, find_floor_index
+from tilemesh.viewer.floors import Floor, find_surface_floor_index
 from tilemesh.viewer.route_stretches import Stretch
 from tilemesh.viewer.routing import MAX_WIDTH_M, REASON_MESSAGES, Route
 from tilemesh.viewer.tablet_map import RouteRequest
 
-_LEVEL_TOLERANCE_M: Final = 0.3
 _MIN_REPORTED_GAP_M: Final = 0.5
 _WIDTH_PT: Final = 2.5
 _STYLES: Final[dict[str, tuple[str, dict[str, Any]]]] = {
@@ -86,7 +85,7 @@ def create_route_list(content: ExportContent) -> PrintedList:
 
 
 def _find_floor(content: ExportContent, z_m: float) -> int:
-    return find_floor_index(content.map.layout, z_m + _LEVEL_TOLERANCE_M)
+    return find_surface_floor_index(content.map.layout, z_m)
 
 
 def _mark_plan_points(content: ExportContent, route: Route, floor: Floor) -> NDArray[np.bool_]:

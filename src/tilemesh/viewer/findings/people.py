@@ -8,7 +8,7 @@ from tilemesh.model.findings.reports import PersonReport
 from tilemesh.nodes.tablet.people import PersonCandidate
 from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.viewer.findings.records import Finding, PersonEvidence, format_location
-from tilemesh.viewer.floors import find_floor_index
+from tilemesh.viewer.floors import find_surface_floor_index
 
 
 def derive_person_id(report: PersonReport) -> str:
@@ -17,7 +17,7 @@ def derive_person_id(report: PersonReport) -> str:
 
 def describe_person(layout: MapLayout, candidate: PersonCandidate) -> Finding:
     x, y, z = (round(value, 2) for value in candidate.position)
-    floor, evidence = find_floor_index(layout, z), _summarize_reports(candidate)
+    floor, evidence = find_surface_floor_index(layout, z), _summarize_reports(candidate)
     label = format_location("P", floor, candidate.anchor.position)
     source = "A drone's own detector"
     if evidence.peak_c is not None:

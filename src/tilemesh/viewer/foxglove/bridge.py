@@ -13,7 +13,8 @@ from tilemesh.viewer.api.tiles import MAX_BATCH_TILE_COUNT, decode_surfaces
 from tilemesh.viewer.client import READ_ERRORS, TabletClient
 from tilemesh.viewer.exports.meshes import encode_glb
 from tilemesh.viewer.foxglove.scene import ScenePublisher, convert_to_nanoseconds
-from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.latest_values import LatestValues, Revision
+from tilemesh.viewer.markers import DeletedMarker, Marker
 from tilemesh.viewer.tak.events import Drone, Finding
 
 POLL_INTERVAL_S: Final = 0.5
@@ -38,6 +39,7 @@ class _Status(msgspec.Struct):
     t: float
     tile_versions: list[int]
     tile_sequences: list[int]
+    unverified_tiles: set[int]
     drones: list[Drone]
     markers: list[Marker]
     may_lack_markers: bool
@@ -71,7 +73,7 @@ class FoxgloveBridge(ServerListener):
     def forward_scene(self) -> str:
         """Run one round, and return a description of its outcome."""
         try:
-            status = self._client.fetch_json("status", _Status)[0]
+            status = self._client.fetch_json("status?accepts_rollback=true", _Status)[0]
             if self._session is None or self._session.mission_id != status.mission_id:
                 self._start_session()
             assert self._session is not None
@@ -86,6 +88,9 @@ class FoxgloveBridge(ServerListener):
             return outcome
         if status.may_lack_markers:
             self._server.publish_status("Markers may be missing", StatusLevel.Warning, _STATUS_ID)
+        elif count := len(status.unverified_tiles):
+            text = f"{count} tiles are missing or outdated, since their drones do not answer"
+            self._server.publish_status(text, StatusLevel.Warning, _STATUS_ID)
         else:
             self._server.remove_status([_STATUS_ID])
         return f"Open this connection in Foxglove: {self.url}"
@@ -110,6 +115,7 @@ class _Session:
         """By tile, the sequence and version of its view, and its GLB."""
         self._unsent_tiles: set[int] = set()
         self._findings_key: object = None
+        self._markers, self._findings = LatestValues[Marker](), LatestValues[Finding]()
 
     def forget_scene(self) -> None:
         self._unsent_tiles, self._findings_key = set(self._models), None
@@ -119,19 +125,35 @@ class _Session:
         t, publisher = status.t, self.publisher
         publisher.publish_frame(t)
         publisher.publish_drones(t, status.drones)
-        publisher.publish_markers(t, status.markers)
+        self._publish_markers(status)
+        if (key := time.monotonic() // _FINDINGS_INTERVAL_S) != self._findings_key:
+            self._publish_findings(t)
+            self._findings_key = key
         self._publish_tiles(t)
         keys = dict(enumerate(zip(status.tile_sequences, status.tile_versions, strict=True)))
         tiles = [n for n, key in keys.items() if key != self._models.get(n, ((0, 0),))[0]]
+        tiles = [tile for tile in tiles if tile not in status.unverified_tiles]
         for start in range(0, len(tiles), MAX_BATCH_TILE_COUNT):
             query = "&".join(f"tile={tile}" for tile in tiles[start:][:MAX_BATCH_TILE_COUNT])
             for tile, surface in decode_surfaces(self._client.fetch_bytes(f"surfaces?{query}")[0]):
                 self._models[tile] = keys[tile], encode_glb(surface)
                 self._unsent_tiles.add(tile)
             self._publish_tiles(t)
-        if (key := time.monotonic() // _FINDINGS_INTERVAL_S) != self._findings_key:
-            publisher.publish_findings(t, self._client.fetch_json("findings", list[Finding])[0])
-            self._findings_key = key
+
+    def _publish_markers(self, status: _Status) -> None:
+        deleted = self._client.fetch_json("deleted-markers", list[DeletedMarker])[0]
+        revisions = [Revision[Marker](str(m.id), m.revision, m) for m in status.markers]
+        revisions += (Revision(str(m.id), m.revision, None) for m in deleted)
+        markers = self._markers.merge_answer(revisions, status.may_lack_markers)
+        self.publisher.publish_markers(status.t, list(filter(None, markers.values())))
+
+    def _publish_findings(self, t: float) -> None:
+        listed, is_partial = self._client.fetch_json("findings", list[Finding])
+        people = (Revision(f.id, f.decided_s or 0, f) for f in listed if f.kind == "person")
+        known_people = filter(None, self._findings.merge_answer(people, is_partial).values())
+        self.publisher.publish_findings(
+            t, [*known_people, *(f for f in listed if f.kind == "void")]
+        )
 
     def _publish_tiles(self, t: float) -> None:
         self.publisher.publish_tiles(t, {n: self._models[n][1] for n in sorted(self._unsent_tiles)})

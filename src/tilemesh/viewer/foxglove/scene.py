@@ -1,6 +1,7 @@
 """Turns tiles, drones, markers and findings into Foxglove's `SceneUpdate` messages."""
 
 import bisect
+import math
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Final, NamedTuple, Protocol
@@ -17,6 +18,8 @@ _DRONE_COLOR: Final = "#00c2d6"
 _SILENT_COLOR: Final = "#8d949e"
 _POINT_SIZE_M: Final = 0.4
 _FONT_SIZE_PX: Final = 14
+_STAMP_STEP_S: Final = 1e-6
+"""A deletion covers only earlier entities, and the mission time may stand still."""
 _NO_ROTATION: Final = messages.Quaternion(w=1)
 
 
@@ -71,6 +74,7 @@ class ScenePublisher:
         self._transforms = channels.FrameTransformChannel("/tf", context=context)
         self._notices = channels.LogChannel("/notices", context=context)
         self._sent_points: dict[str, list[_Point]] = {}
+        self._stamps_s = dict.fromkeys(self._point_channels, -math.inf)
 
     def close(self) -> None:
         for channel in *self._floor_channels, *self._point_channels.values():
@@ -145,6 +149,7 @@ class ScenePublisher:
         if points == self._sent_points.get(name):
             return
         self._sent_points[name] = points
+        t = self._stamps_s[name] = max(t, self._stamps_s[name] + _STAMP_STEP_S)
         deletion = messages.SceneEntityDeletion(
             timestamp=_convert_time(t), type=messages.SceneEntityDeletionType.All
         )

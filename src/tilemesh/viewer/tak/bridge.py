@@ -1,10 +1,12 @@
 """Polls a tablet's HTTP API, and keeps a TAK server's copy of its items current."""
 
+import math
 import socket
 import ssl
 import time
 import urllib.parse
-from contextlib import suppress
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Final, NoReturn
@@ -13,7 +15,8 @@ import msgspec
 
 from tilemesh.viewer.client import READ_ERRORS, TIMEOUT_S, TabletClient, repeat_rounds
 from tilemesh.viewer.georeference import Georeference
-from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.latest_values import LatestValues, Revision
+from tilemesh.viewer.markers import DeletedMarker, Marker
 from tilemesh.viewer.tak import events
 
 _POLL_INTERVAL_S: Final = 2.0
@@ -37,23 +40,28 @@ class TabletReader:
     def __init__(self, url: str) -> None:
         self._fetch = TabletClient(url).fetch_json
         self._site: _Site | None = None
+        self._markers, self._findings, self._drones = (
+            LatestValues[events.Item]() for _ in range(3)
+        )
 
-    def read_items(self) -> tuple[list[events.Item], bool]:
-        """Return the items, and whether some may be missing from them."""
+    def read_items(self) -> dict[str, events.Item | None]:
+        """Return the items by uid, with None for those that have been removed."""
         site = self._read_site().georeference
         if site is None:
             raise ValueError("the map has no coordinates yet; see docs/coordinates.md")
         status = self._fetch("status?accepts_rollback=true", _Status)[0]
         markers, is_partial = self._fetch("markers", list[Marker])
-        people, lacks_people = self._fetch("findings?kind=person", list[events.Finding])
-        voids = self._fetch("findings?kind=void&state=confirmed", list[events.Finding])[0]
+        deleted = self._fetch("deleted-markers", list[DeletedMarker])[0]
+        findings, lacks_findings = self._fetch("findings", list[events.Finding])
         prefix, drones = f"tilemesh-{status.mission_id}", [] if status.has_ended else status.drones
-        items = [
-            *events.iterate_marker_items(prefix, site, markers),
-            *events.iterate_finding_items(prefix, site, people + voids),
-            *events.iterate_drone_items(prefix, site, drones),
-        ]
-        return items, is_partial or lacks_people
+        marker_items = events.iterate_marker_items(prefix, site, markers, deleted)
+        finding_items = events.iterate_finding_items(prefix, site, findings)
+        drone_items = events.iterate_drone_items(prefix, site, drones)
+        return (
+            self._markers.merge_answer(marker_items, is_partial)
+            | self._findings.merge_answer(finding_items, lacks_findings)
+            | self._drones.merge_answer((Revision(i.uid, 0, i) for i in drone_items), False)
+        )
 
     def _read_site(self) -> _Site:
         """Keep the last origin while a tablet that has lost its disk may have an older one."""
@@ -74,13 +82,16 @@ class TakConnection:
         if parts.scheme == "tcp" and (certificate_path or ca_path):
             raise ValueError("a certificate needs a server that starts with tls://")
         self._address = parts.hostname, parts.port or _DEFAULT_PORTS[parts.scheme]
-        self._context = (
-            ssl.create_default_context(cafile=ca_path) if parts.scheme == "tls" else None
-        )
+        with _convert_pem_error(f"--ca {ca_path}", "certificates"):
+            is_tls = parts.scheme == "tls"
+            self._context = ssl.create_default_context(cafile=ca_path) if is_tls else None
         if self._context and certificate_path:
-            self._context.load_cert_chain(certificate_path)
+            with _convert_pem_error(
+                f"--certificate {certificate_path}", "a certificate and its key"
+            ):
+                self._context.load_cert_chain(certificate_path)
         self._socket: socket.socket | None = None
-        self._sent: dict[str, tuple[events.Item, float]] = {}
+        self._sent: dict[str, tuple[events.Item | None, float]] = {}
         """By uid, with the monotonic time at which the item is due again."""
 
     def close(self) -> None:
@@ -89,17 +100,19 @@ class TakConnection:
         self._socket = None
         self._sent = {uid: (item, 0.0) for uid, (item, _) in self._sent.items()}
 
-    def send_items(self, items: list[events.Item], is_partial: bool) -> None:
-        """Send what is new or due, and remove what is gone, unless `is_partial`."""
+    def send_items(self, items: Mapping[str, events.Item | None]) -> None:
+        """Send what is new or due. A removal is sent once on each connection."""
         connection, now, now_s = self._connect(), datetime.now(UTC), time.monotonic()
-        for item in items:
-            previous, due_s = self._sent.get(item.uid, (None, 0.0))
-            if item != previous or now_s >= due_s:
+        for uid, item in items.items():
+            previous, due_s = self._sent.get(uid, (None, 0.0))
+            if item == previous and now_s < due_s:
+                continue
+            if item:
                 connection.sendall(events.encode_item(item, now))
-                self._sent[item.uid] = item, now_s + _REFRESH_FRACTION * item.lifetime_s
-        for uid in () if is_partial else self._sent.keys() - {item.uid for item in items}:
-            connection.sendall(events.encode_removal(self._sent[uid][0], now))
-            del self._sent[uid]
+                self._sent[uid] = item, now_s + _REFRESH_FRACTION * item.lifetime_s
+            else:
+                connection.sendall(events.encode_removal(uid, previous, now))
+                self._sent[uid] = None, math.inf
 
     def _connect(self) -> socket.socket:
         """Discard the other clients' events, which would otherwise fill the server's buffer."""
@@ -118,14 +131,25 @@ class TakConnection:
         return self._socket
 
 
+@contextmanager
+def _convert_pem_error(option: str, content: str) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        raise ValueError(
+            f"{option} must be a PEM file with {content}; an encrypted key needs a terminal for "
+            f"its password ({error})"
+        ) from error
+
+
 def forward_items(reader: TabletReader, connection: TakConnection) -> str:
     """Run one round, and return a description of its outcome."""
     try:
-        items, is_partial = reader.read_items()
+        items = reader.read_items()
     except READ_ERRORS as error:
         return f"Waiting for the tablet: {error}"
     try:
-        connection.send_items(items, is_partial)
+        connection.send_items(items)
     except OSError as error:
         connection.close()
         return f"Waiting for the TAK server: {error}"

@@ -11,7 +11,8 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.viewer.exports.xml_text import replace_non_xml_characters
 from tilemesh.viewer.findings.records import STATE_LABELS, FindingKind, FindingState
 from tilemesh.viewer.georeference import Georeference
-from tilemesh.viewer.markers import Marker
+from tilemesh.viewer.latest_values import Revision
+from tilemesh.viewer.markers import DeletedMarker, Marker
 
 _UNKNOWN: Final = "9999999.0"
 """Of a height or an error."""
@@ -24,6 +25,8 @@ _DRONE_TYPE: Final = "a-f-A-C-H"
 _DELETION_TYPE: Final = "t-x-d-d"
 _MARKER_LIFETIME_S: Final = 600
 _DRONE_LIFETIME_S: Final = 30
+_REMOVED_LIFETIME_S: Final = 5
+"""A server ignores an event that is already stale, and keeps its predecessor."""
 
 
 class Drone(msgspec.Struct):
@@ -46,6 +49,7 @@ class Finding(msgspec.Struct):
     position: Vector
     summary: str
     state: FindingState
+    decided_s: float | None = None
 
 
 class Item(NamedTuple):
@@ -62,13 +66,18 @@ class Item(NamedTuple):
 
 
 def iterate_marker_items(
-    prefix: str, site: Georeference, markers: Sequence[Marker]
-) -> Iterator[Item]:
-    """Each of a marker's concurrent versions is an item."""
+    prefix: str, site: Georeference, markers: Sequence[Marker], deleted: Sequence[DeletedMarker]
+) -> Iterator[Revision[Item]]:
+    """Each of a marker's concurrent versions is an item. An edit may have merged the next one."""
+    for item in deleted:
+        yield from (Revision(f"{prefix}-marker-{item.id}-{n}", item.revision, None) for n in (0, 1))
     for marker in markers:
+        if marker.revision > 1:
+            uid = f"{prefix}-marker-{marker.id}-{1 + len(marker.conflicts)}"
+            yield Revision(uid, marker.revision, None)
         for index, version in enumerate(marker.list_versions()):
             note = " One of several versions." if marker.conflicts else ""
-            yield Item(
+            version_item = Item(
                 f"{prefix}-marker-{marker.id}-{index}",
                 _MARKER_TYPES[version.kind],
                 "h-g-i-g-o",
@@ -77,16 +86,17 @@ def iterate_marker_items(
                 _convert_position(site, version.position),
                 _MARKER_LIFETIME_S,
             )
+            yield Revision(version_item.uid, marker.revision, version_item)
 
 
 def iterate_finding_items(
     prefix: str, site: Georeference, findings: Sequence[Finding]
-) -> Iterator[Item]:
+) -> Iterator[Revision[Item]]:
     """A person is a pending ground unit until confirmed, and then a victim."""
-    for finding in (finding for finding in findings if finding.state != "rejected"):
+    for finding in (f for f in findings if f.kind == "person" or f.decided_s is not None):
         is_confirmed = finding.state == "confirmed"
         person_type = _MARKER_TYPES["victim"] if is_confirmed else _UNCONFIRMED_TYPE
-        yield Item(
+        item = Item(
             f"{prefix}-{finding.id}",
             person_type if finding.kind == "person" else _MARKER_TYPES["note"],
             "h-g-i-g-o" if is_confirmed else "m-f",
@@ -95,6 +105,8 @@ def iterate_finding_items(
             _convert_position(site, finding.position),
             _MARKER_LIFETIME_S,
         )
+        is_shown = finding.state != "rejected" if finding.kind == "person" else is_confirmed
+        yield Revision(item.uid, finding.decided_s or 0, item if is_shown else None)
 
 
 def iterate_drone_items(prefix: str, site: Georeference, drones: Sequence[Drone]) -> Iterator[Item]:
@@ -112,13 +124,18 @@ def encode_item(item: Item, now: datetime) -> bytes:
     return _serialize_event(event)
 
 
-def encode_removal(item: Item, now: datetime) -> bytes:
-    """A stale copy comes first, since a server may keep an event despite its deletion."""
+def encode_removal(uid: str, item: Item | None, now: datetime) -> bytes:
+    """A short-lived blank comes first, since a server may keep an event despite its deletion.
+
+    `item` is the last that was sent as `uid`, if that is known.
+    """
+    item = item or Item(uid, _MARKER_TYPES["note"], "m-f", "", "", (0.0, 0.0, None), 0)
+    item = item._replace(callsign="Removed", remarks="", lifetime_s=_REMOVED_LIFETIME_S)
     deletion = item._replace(uid=f"{item.uid}-deletion", type=_DELETION_TYPE)
     event, detail = _create_event(deletion, now)
     SubElement(detail, "link", uid=item.uid, type=item.type, relation="none")
     SubElement(detail, "__forcedelete")
-    return encode_item(item._replace(remarks="", lifetime_s=0), now) + _serialize_event(event)
+    return encode_item(item, now) + _serialize_event(event)
 
 
 def _convert_position(site: Georeference, position: Vector) -> tuple[float, float, float | None]:

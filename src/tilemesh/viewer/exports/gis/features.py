@@ -13,7 +13,7 @@ from tilemesh.viewer.exports.content import ExportContent
 from tilemesh.viewer.findings.records import KIND_COLORS, Finding
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND, WALKABLE_SPACES, FloorPlan, Space
 from tilemesh.viewer.floor_warnings import list_floor_warnings
-from tilemesh.viewer.floors import Floor, find_floor_index
+from tilemesh.viewer.floors import Floor, find_floor_index, find_surface_floor_index
 from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.markers import MARKER_COLORS, Marker
 from tilemesh.viewer.routing import REASON_MESSAGES, Route
@@ -141,7 +141,7 @@ def _iterate_route_parts(
     """Yield the moves that begin or end on `floor`, and then those that need a warning."""
     if len(route.points) < 2:
         return
-    floors = np.array([find_floor_index(content.map.layout, z) for _, _, z in route.points])
+    floors = np.array([find_surface_floor_index(content.map.layout, z) for _, _, z in route.points])
     is_on_floor = (floors[:-1] == floor.index) | (floors[1:] == floor.index)
     moves = np.stack([route.points[:-1], route.points[1:]], axis=1)
     properties = {

@@ -81,7 +81,10 @@ def _draw_feature(
         pixels = ((utm_m[:, :2] - top_left_m) * (1, -1) / pixel_m).ravel().tolist()
         if isinstance(part, shapely.Point):
             draw.circle(pixels, _POINT_RADIUS_PIXELS, outline=feature.color, width=2)
-            corner = np.add(pixels, _POINT_RADIUS_PIXELS).tolist()
-            draw.text(corner, feature.name, feature.color)
+            size = np.array(draw.textbbox((0, 0), feature.name)[2:])
+            corner = np.add(pixels, _POINT_RADIUS_PIXELS)
+            is_outside = corner + size > draw.im.size
+            corner = (corner - is_outside * (size + 2 * _POINT_RADIUS_PIXELS)).clip(0)
+            draw.text(corner.tolist(), feature.name, feature.color)
         else:
             draw.line(pixels, feature.color, 2)

@@ -17,17 +17,20 @@ _NAMESPACE: Final = "http://www.opengis.net/kml/2.2"
 
 
 def write_kml(content: ExportContent, path: Path) -> None:
-    """Only the first floor is visible at first, since floors cover each other."""
+    """Only the first floor's plan is visible at first, since plans cover each other.
+
+    Every folder is visible, or it would hide its markers and findings too.
+    """
     georeference, root = content.require_georeference(), Element("kml", xmlns=_NAMESPACE)
     document = SubElement(root, "Document")
     _add_text(document, "name", f"{content.read_site_name()} at {content.snapshot.t:.0f} s")
     for index, layer in enumerate(list_layers(content)):
         folder = SubElement(document, "Folder")
-        _add_header(folder, layer.name, index == 0, layer.warnings)
+        _add_header(folder, layer.name, True, layer.warnings)
         for feature in layer.features:
             is_visible = index == 0 or feature.properties["type"] == "marker"
             if feature.properties["type"] == "finding":
-                is_visible |= feature.properties["is_actionable"]
+                is_visible = feature.properties["is_actionable"]
             _add_placemark(folder, georeference, feature, is_visible)
     ElementTree(root).write(path, "utf-8", xml_declaration=True)
 
