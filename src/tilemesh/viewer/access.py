@@ -31,7 +31,7 @@ _RESPONSE_HEADERS: Final = {
 class AccessMiddleware:
     def __init__(self, app: ASGIApp, endpoint: Endpoint) -> None:
         self._app = app
-        self._token = endpoint.token
+        self._token, self._uses_tls = endpoint.token, endpoint.uses_tls
         self._cookie_name = f"tilemesh_token_{endpoint.port}"
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
@@ -54,7 +54,12 @@ class AccessMiddleware:
         if request.method == "GET" and self._is_token(request.query_params.get("token", "")):
             response: Response = RedirectResponse("/", 303)
             response.set_cookie(
-                self._cookie_name, self._token, _COOKIE_LIFETIME_S, httponly=True, samesite="lax"
+                self._cookie_name,
+                self._token,
+                _COOKIE_LIFETIME_S,
+                secure=self._uses_tls,
+                httponly=True,
+                samesite="lax",
             )
             return response
         bearer = request.headers.get("authorization", "").removeprefix("Bearer ")

@@ -2,6 +2,7 @@
 
 import dataclasses
 import gc
+import logging
 import os
 import socket
 import sqlite3
@@ -40,6 +41,7 @@ from tilemesh.viewer.api import (
 from tilemesh.viewer.api.region_guard import RegionConflictError
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.batching import BatchingMiddleware
+from tilemesh.viewer.certificate import PageCertificate
 from tilemesh.viewer.clock import LiveClock
 from tilemesh.viewer.endpoint import Endpoint, open_listener
 from tilemesh.viewer.server import read_run_id
@@ -51,6 +53,7 @@ _MAX_PLAN_SLOT_COUNT: Final = 4
 """More would only wait for the GIL."""
 _SWITCH_INTERVAL_S: Final = 0.0005
 """A plan takes the GIL back after each of 200 kernels, and waits this long whenever it is held."""
+_logger = logging.getLogger(__name__)
 
 
 def create_app(tablet_map: TabletMap, endpoint: Endpoint, clock: LiveClock | None) -> FastAPI:
@@ -153,6 +156,11 @@ def open_server(
         proxy_headers=False,
         timeout_graceful_shutdown=1,
     )
+    if endpoint.token and endpoint.uses_tls:
+        certificate = PageCertificate(endpoint.token)
+        with certificate.open_pem_file() as config.ssl_certfile:
+            config.load()
+        _logger.warning("The page's certificate has the %s", certificate.describe_fingerprints())
     with open_listener(endpoint.host, endpoint.port) as listener:
         if clock is None:  # A live page also carries the order to land, so it serves at once.
             tablet_map.warm_entrance_floor()

@@ -11,6 +11,8 @@ from typing import Final, NoReturn, TypeVar
 import msgspec
 
 from tilemesh.viewer.api.annotations import PARTIAL_HEADER
+from tilemesh.viewer.certificate import PageCertificate
+from tilemesh.viewer.endpoint import is_loopback
 
 TIMEOUT_S: Final = 10.0
 READ_ERRORS: Final = OSError, ValueError, http.client.HTTPException, msgspec.DecodeError
@@ -23,11 +25,19 @@ class TabletClient:
     def __init__(self, url: str) -> None:
         """`url` is the page's, with its token if it has one."""
         parts = urllib.parse.urlsplit(url)
-        if parts.scheme != "http" or not parts.hostname:
-            raise ValueError("the tablet's URL must be the one that it printed, from http:// on")
-        self._api_url = f"http://{parts.netloc}/api"
         token = urllib.parse.parse_qs(parts.query).get("token", [""])[0]
-        self._opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise ValueError("the tablet's URL must be the one that it printed, from http:// on")
+        if not is_loopback(parts.hostname) and not (parts.scheme == "https" and token):
+            raise ValueError(
+                f"{parts.hostname} is not a loopback address, so the tablet's URL must start with "
+                "https:// and have its token"
+            )
+        self._api_url = f"{parts.scheme}://{parts.netloc}/api"
+        context = PageCertificate(token).create_client_context()
+        self._opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
         self._opener.addheaders = [("Authorization", f"Bearer {token}")]
 
     def fetch_bytes(self, path: str) -> tuple[bytes, bool]:

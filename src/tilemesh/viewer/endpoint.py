@@ -1,4 +1,4 @@
-"""The viewer's network address. Any address other than loopback has a token."""
+"""The viewer's network address. Any address other than loopback has a token, and uses TLS."""
 
 import base64
 import hashlib
@@ -28,11 +28,16 @@ class Endpoint:
             raise ValueError(f"host {self.host!r} is not a loopback address and requires a token")
 
     @property
+    def uses_tls(self) -> bool:
+        return not is_loopback(self.host)
+
+    @property
     def url(self) -> str:
         """The address to open in a browser, token included."""
         host = socket.gethostname() if self.host in ("0.0.0.0", "::") else self.host
         authority = f"[{host}]" if ":" in host else host
-        return f"http://{authority}:{self.port}/" + (f"?token={self.token}" if self.token else "")
+        query = f"?token={self.token}" if self.token else ""
+        return f"{'https' if self.uses_tls else 'http'}://{authority}:{self.port}/{query}"
 
 
 def is_loopback(host: str) -> bool:
