@@ -1,6 +1,6 @@
 """Lists the kernels that a warm-up misses. Each check needs a process that has loaded none.
 
-python -m testbed.kernel_signatures {names | nodes OUTPUT_DIRECTORY | page RUN_DIRECTORY}
+python -m testbed.kernel_signatures {names | {nodes | driver | page} DIRECTORY}
 """
 
 import ast
@@ -10,16 +10,23 @@ import pkgutil
 import sys
 import traceback
 from contextlib import contextmanager
+from itertools import cycle, product
 from pathlib import Path
 from unittest import mock
 
+import numpy as np
 from numba.core.dispatcher import Dispatcher
 
 import tilemesh
+from testbed.cli.drivers import FRAME, SITE, ScriptedDriver
 from testbed.findings import THERMAL_OVERRIDES
 from testbed.missions.incidents import SORTIE_OVERRIDES, list_sorties, load_incident
+from testbed.runtime.fakes import create_hosts
 from testbed.viewer.clients import create_client
+from tilemesh.hardware import SensorFrame, run_node
+from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.node_kernels import load_node_kernels
+from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.runtime.software_transceiver import load_transceiver_kernels
 from tilemesh.scenario.loader import parse_scenario
@@ -167,6 +174,34 @@ def list_late_node_kernels(output_directory):
     return calls
 
 
+def list_late_driver_kernels(output_directory):
+    """Run a scout on a driver whose arrays are read-only, column-major or of other dtypes."""
+
+    def convert_array(array, dtype, order, is_writeable):
+        array = np.array(array, dtype, order=order)
+        array.flags.writeable = is_writeable
+        return array
+
+    class Driver(ScriptedDriver):
+        def read_sensor(self):
+            layout = next(layouts)
+            arrays = FRAME.depth, FRAME.position, FRAME.rotation, np.full((24, 32), 20)
+            depth, position, rotation, thermal = (convert_array(a, *layout) for a in arrays)
+            color = convert_array(FRAME.color, np.uint8, *layout[1:])
+            return SensorFrame(depth, color, position, rotation, [8, 8, 7, 5], 6, thermal)
+
+    layouts = cycle(product((np.float32, np.float64, ">f4"), "CF", (False, True)))
+    keys = {"duration_s": 15, "building": {"kind": "site", **SITE}, "swarm": {"drones": 4}}
+    plan_deployment(build_world(parse_scenario(keys)), create_hosts(1), output_directory, 600)
+    with record_new_signatures(lambda paths: any("/node_loop.py" in p for p in paths)) as calls:
+        run_node(output_directory, "scout-004", Driver())
+    assert (
+        RunDirectory(output_directory).read_final_telemetry("scout-004")[-1].counters.sensor_frames
+        > 12
+    )
+    return calls
+
+
 def list_late_page_kernels(run_directory):
     """Call every GET route of the page, and return the signatures that the answers needed."""
     load_page_kernels()
@@ -184,6 +219,7 @@ if __name__ == "__main__":
     checks = {
         "names": list_unloaded_kernels,
         "nodes": list_late_node_kernels,
+        "driver": list_late_driver_kernels,
         "page": list_late_page_kernels,
     }
     sys.exit("\n".join(checks[sys.argv[1]](*map(Path, sys.argv[2:]))) or 0)

@@ -26,6 +26,10 @@ def test_incident_and_its_page_need_no_further_signature(pytestconfig, tmp_path)
     run_check(pytestconfig, "page", tmp_path / "incident")
 
 
+def test_driver_with_any_layout_of_arrays_needs_no_further_signature(pytestconfig, tmp_path):
+    run_check(pytestconfig, "driver", tmp_path)
+
+
 def test_page_accepts_connections_before_its_tablet_runs_a_cycle(directory):  # noqa: F811
     class Driver(ScriptedDriver):
         def receive_frame(self, timeout_s):

@@ -27,6 +27,9 @@ but not a second signature. So it also flies two missions, with people, drift, r
 on the result, and fails on any new signature. Without the new calls, the first check names `measure_gains` and `measure_view_gain`, and the second `vote_on_patches`.
 A second signature on a branch that neither mission takes would still go unnoticed.
 
+An independent test of this fix found such a case: a driver's read-only depth image, as `np.frombuffer` returns it, compiled seven kernels at the first frame, and the scout stood for 30 s.
+The filter of a driver's readings now copies every array into one dtype and layout, and a third check flies a driver that cycles through twelve.
+
 ## Cost
 
 A tablet on devices starts when its page's imports and kernels are loaded too, in parallel with its own.

@@ -42,12 +42,20 @@ class ReadingFilter:
         return self._state
 
     def filter_frame(self, frame: SensorFrame) -> SensorFrame | None:
-        """Return None for a frame without a valid pose and intrinsics."""
+        """Return None for a frame without a valid pose and intrinsics.
+
+        The arrays are copied, since Numba would compile again for a read-only one or another dtype.
+        """
         numbers = np.hstack([frame.position, np.ravel(frame.rotation), frame.intrinsics])
         if not self._count_unless(np.isfinite(numbers).all() and all(frame.intrinsics[:2])):
             return None
+        fx, fy, cx, cy = map(float, frame.intrinsics)
         return dataclasses.replace(
             frame,
+            depth=np.array(frame.depth, np.float32, order="C"),
+            position=np.array(frame.position, np.float64),
+            rotation=np.array(frame.rotation, np.float64, order="C"),
+            intrinsics=(fx, fy, cx, cy),
             color=np.broadcast_to(frame.color, (*frame.depth.shape, 3)).astype(np.uint8, order="C"),
             range_m=self._filter_number(frame.range_m, self._sensor_range_m),
             thermal=None if frame.thermal is None else self._filter_thermal(frame.thermal),
@@ -56,7 +64,7 @@ class ReadingFilter:
 
     def _filter_thermal(self, image: NDArray[np.float32]) -> NDArray[np.float32] | None:
         """An image in kelvin or in raw counts is dropped, since it would never show a person."""
-        image = np.array(image, np.float32)
+        image = np.array(image, np.float32, order="C")
         values_c = image[np.isfinite(image)]
         is_celsius = not values_c.size or np.median(values_c) < _MAX_MEDIAN_C
         if not self._count_unless(image.ndim == 2 and image.size > 0 and is_celsius):
