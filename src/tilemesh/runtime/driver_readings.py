@@ -14,6 +14,8 @@ from tilemesh.protocol.hardware import Detection, FlightPhase, FlightState, Sens
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import RadioEvent, Reception
 
+_MIN_READING_C: Final = -100.0
+"""A lower value stands for a missing pixel, as 0 K does."""
 _MAX_MEDIAN_C: Final = 200
 
 
@@ -65,11 +67,12 @@ class ReadingFilter:
     def _filter_thermal(self, image: NDArray[np.float32]) -> NDArray[np.float32] | None:
         """An image in kelvin or in raw counts is dropped, since it would never show a person."""
         image = np.array(image, np.float32, order="C")
-        values_c = image[np.isfinite(image)]
+        has_reading = np.isfinite(image) & (image > _MIN_READING_C)
+        values_c = image[has_reading]
         is_celsius = not values_c.size or np.median(values_c) < _MAX_MEDIAN_C
         if not self._count_unless(image.ndim == 2 and image.size > 0 and is_celsius):
             return None
-        return np.where(np.isfinite(image), image, np.float32("nan"))
+        return np.where(has_reading, image, np.float32("nan"))
 
     def _filter_detections(
         self, detections: Iterable[Detection] | None

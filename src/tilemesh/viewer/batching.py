@@ -26,6 +26,8 @@ _BACKGROUND_DELAY_FACTOR: Final = 2.0
 _MAX_DELAY_S: Final = 5.0
 _READ_SLOT_COUNT: Final = 32
 """Of the 40 threads."""
+_LAYOUT_PATH: Final = "/api/layout"
+"""It is in memory, and all that a page needs for the order to land, so it takes no slot."""
 _PICTURE_PATH: Final = "/api/picture"
 _PICTURE_SLOT_COUNT: Final = 2
 """A picture of the default size takes about 80 MB."""
@@ -58,7 +60,8 @@ class BatchingMiddleware:
         self._workers: dict[_Key, asyncio.Task[None]] = {}
 
     async def __call__(self, scope: Scope, receive: Receive, send: Send) -> None:
-        if scope["method"] != "GET" or not scope["path"].startswith("/api/"):
+        is_read = scope["method"] == "GET" and scope["path"].startswith("/api/")
+        if not is_read or scope["path"] == _LAYOUT_PATH:
             await self._app(scope, receive, send)
             return
         key = scope["path"], scope["query_string"], Headers(scope=scope).get("accept-encoding")

@@ -16,6 +16,8 @@ from tilemesh.protocol.hardware import SensorFrame
 _UNITS: Final = {"centikelvin": (0.01, -273.15), "kelvin": (1.0, -273.15), "celsius": (1.0, 0.0)}
 """The factor and the offset that give degrees Celsius."""
 _PLAUSIBLE_MEDIAN_C: Final = (-60, 150)
+_ZERO_KELVIN_C: Final = -273.0
+"""An image of integers has 0 for a pixel without a reading."""
 
 
 def register_thermal(
@@ -31,6 +33,7 @@ def register_thermal(
     """
     topic, (factor, offset_c) = str(config.thermal_topic), _UNITS[str(config.thermal_unit)]
     image_c = decode_depth(message, topic).astype(np.float32) * factor + offset_c
+    image_c[image_c < _ZERO_KELVIN_C] = np.nan
     if not _PLAUSIBLE_MEDIAN_C[0] < (median_c := np.nanmedian(image_c)) < _PLAUSIBLE_MEDIAN_C[1]:
         raise DeviceError(f"sensor.thermal_unit: {topic} would have a median of {median_c:.0f} C")
     if (lens := info.create_lens(topic, image_c.shape)) is None:

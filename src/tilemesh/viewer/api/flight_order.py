@@ -1,5 +1,6 @@
 """The operator's order to all drones: to come home, or to land where they are."""
 
+import asyncio
 import math
 import sqlite3
 import threading
@@ -32,6 +33,8 @@ _RESPONSES: Final = PENDING_RESPONSES | {
     409: {"description": "The run has finished, or autopilots fly"},
     503: {"description": "The order is on the air, but the tablet could not store it"},
 }
+_STORAGE_TIMEOUT_S: Final = 10.0
+"""An unanswered request holds one of a browser's six connections."""
 _store_lock = threading.Lock()
 
 router = APIRouter(tags=["flight order"])
@@ -122,11 +125,14 @@ async def _issue_order(
     clock.send_order(issued)
     clock.sent_order, store = issued, tablet_map.annotations
     try:
-        write = await run_in_threadpool(_store_order, store, issued)
+        # The event loop's own threads, so that a disk that hangs takes none of the server's.
+        storing = asyncio.shield(asyncio.to_thread(_store_order, store, issued))
+        write = await asyncio.wait_for(storing, _STORAGE_TIMEOUT_S)
         await confirmation.wait_for_quorum(lambda: store.are_saved([write]))
         snapshot = await run_in_threadpool(tablet_map.archive.read_snapshot, math.inf)
     except (sqlite3.Error, OSError) as error:
-        detail = f"the order is on the air, but the tablet's storage failed: {error}"
+        cause = str(error) or f"no answer in {_STORAGE_TIMEOUT_S:g} s"
+        detail = f"the order is on the air, but the tablet's storage failed: {cause}"
         raise HTTPException(503, detail) from error
     return _measure_progress(tablet_map, snapshot, issued)
 

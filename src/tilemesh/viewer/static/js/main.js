@@ -31,8 +31,9 @@ const layout = await new Promise((resolve) => {
 updateState({ layout });
 updateState({ floor: findFloor(layout.entrance[2]) });
 restoreSession();
-await refreshStatus();
 ignoreRepeatedTaps();
+startFlightOrder();
+await refreshStatus();
 startSync();
 startSite();
 startRegionWatch();
@@ -45,7 +46,6 @@ startNotices();
 startStalls();
 startMarkerStall();
 startMissingMarkers();
-startFlightOrder();
 startChanges();
 startLegend();
 startSliders();

@@ -1,6 +1,6 @@
 // The operator's order to all drones: its buttons, its confirmation, and a banner with its progress.
 
-import { describeError, sendRequest } from "../api.js";
+import { abortReads, describeError, sendRequest } from "../api.js";
 import { createButton, createElement, createStack, getElement } from "../dom.js";
 import { state, updateState, watchState } from "../store.js";
 import { refreshStatus } from "../sync.js";
@@ -35,6 +35,7 @@ function isLive() {
 
 async function issueOrder(order) {
   const request = order === "none" ? { method: "DELETE" } : { method: "PUT", body: { order } };
+  abortReads(); // Reads that wait for the tablet's disk may hold all of the browser's connections.
   try {
     await sendRequest("flight-order", { ...request, query: { at_s: null, timeout_s: 0 } });
     updateState({ orderDraft: null });
@@ -75,6 +76,18 @@ export function createOrderControls() {
   return controls;
 }
 
+/** The rest of the page waits for a first status, which a failing disk can prevent. */
+function startFallbackControls(banner) {
+  const fallback = createElement("div", { className: "banner" });
+  const text = createElement("p", { role: "alert" }, "The tablet's status cannot be loaded.");
+  fallback.append(text, createOrderButton("return"), createOrderButton("land"));
+  watchState(["status", "isConnected"], () => {
+    const { is_live: isLiveRun, is_exploring: isExploring } = state.layout;
+    if (isLiveRun && isExploring && !state.status && !state.isConnected) banner.before(fallback);
+    else fallback.remove();
+  });
+}
+
 function startConfirmation() {
   const dialog = createElement("dialog", { id: "order-dialog", ariaLabel: "Order to all drones" });
   dialog.onclose = () => updateState({ orderDraft: null });
@@ -107,5 +120,6 @@ export function startFlightOrder() {
     text.textContent = banner.hidden ? "" : describeProgress(progress);
     withdrawal.hidden = progress?.order === "none";
   });
+  startFallbackControls(banner);
   startConfirmation();
 }
