@@ -126,3 +126,9 @@ def test_person_among_rubble_is_reported_or_not_searched_at_any_temperature(seed
     )
     torso = person[:1]  # The legs may be hidden in a wall or under debris.
     assert count_reports(reports, y_m) or count_searched_cells(searched_cells, torso) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="views within 1.3 m are one track")
+def test_two_people_side_by_side_are_two_reports():
+    people = [((3.85, y - 0.25, 0), (4.15, y + 0.25, 1.7), 31, RED) for y in (-0.5, 0.5)]
+    assert len(approach_boxes(people)[0]) == 2
