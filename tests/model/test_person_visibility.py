@@ -8,6 +8,7 @@ import pytest
 
 from testbed.findings import ROOM_GRID, approach_boxes, sample_solid_person
 from tilemesh.model.field.cell_sets import convert_to_mask
+from tilemesh.protocol.hardware import Detection
 
 RED, BLUE = (190, 50, 40), (40, 60, 150)
 
@@ -132,3 +133,32 @@ def test_person_among_rubble_is_reported_or_not_searched_at_any_temperature(seed
 def test_two_people_side_by_side_are_two_reports():
     people = [((3.85, y - 0.25, 0), (4.15, y + 0.25, 1.7), 31, RED) for y in (-0.5, 0.5)]
     assert len(approach_boxes(people)[0]) == 2
+
+
+@pytest.mark.parametrize("shape", [(8, 8), (12, 16)])
+@pytest.mark.parametrize("seed", range(0, 60, 3))
+def test_coarse_image_searches_only_floor_on_which_it_would_find_a_person(shape, seed):
+    def coarsen_image(frame):
+        blocks = frame.thermal.reshape(shape[0], 24 // shape[0], shape[1], 32 // shape[1])
+        return replace(frame, thermal=blocks.mean(axis=(1, 3)))
+
+    _, y_m, boxes, ambient_c = sample_solid_person(seed)
+    reports, searched_cells = approach_boxes(boxes, coarsen_image, ambient_c=ambient_c, seed=seed)
+    assert count_reports(reports, y_m) or count_searched_cells(searched_cells, boxes[:1]) == 0
+
+
+@pytest.mark.parametrize("other_count", [0, 8])
+def test_floor_under_an_unreported_detection_is_not_searched(other_count):
+    def detect_person(frame):
+        corners = [(x, y, 0.1) for x in (3.75, 4.25) for y in (-0.85, 0.85)]
+        offsets = (corners - frame.position) @ frame.rotation
+        shares = ((32 * offsets[:, :2] / offsets[:, 2:] + (32, 24)) / (64, 48)).clip(0, 1)
+        others = [Detection((0.0, 0.0, 0.1, 0.1), 0.34)] * other_count
+        detection = Detection((*shares.min(axis=0), *shares.max(axis=0)), 0.3)
+        return replace(frame, thermal=None, detections=(*others, detection))
+
+    person = create_person(32)
+    reports, searched_cells = approach_boxes(person, detect_person)
+    assert reports == []
+    assert count_searched_cells(searched_cells, person) == 0
+    assert sum(cells.bit_count() for cells in searched_cells.values()) > 50

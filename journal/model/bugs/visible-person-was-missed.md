@@ -23,3 +23,6 @@ The same flight searched 7,319 cells instead of 8,504. Of 200 solid people among
 
 **Test.** `tests/model/test_person_visibility.py`, of whose 103 cases 71 failed before. It includes 60 seeded scenes from -10 to 30 °C.
 The small world of `tests/nodes/test_people.py` now has all four figures listed, instead of three, and those tests require that.
+
+**A second test** of this fix found two twins. With an image of 8 x 8, 9 of 60 people were missed on searched floor, since a pixel's area was taken after the resampling: it now counts at its real size.
+And floor under a driver's detection of confidence 0.3 was searched: every box now keeps floor unsearched, as a warm pixel does. Both have tests in the same file, which failed before.

@@ -1,7 +1,7 @@
 """Turns a drone's frames into reports of people, and into the cells that it has searched."""
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Final
 
@@ -50,6 +50,8 @@ _DISTANCE_OPERATIONS: Final = 9 * math.prod(pixels.SHAPE)
 _MIN_SEARCH_UPWARD_SHARE: Final = 0.7
 _SEARCH_OPERATIONS: Final = 60 * math.prod(pixels.SHAPE)
 
+_Mask = NDArray[np.bool_]
+
 
 @dataclass(slots=True)
 class _Entry:
@@ -86,21 +88,27 @@ class PersonDetector:
         """Return the searched cells by tile. `frame` has a thermal image, detections or both."""
         self._charge_operations(pixels.OPERATIONS)
         geometry = pixels.measure_pixels(frame)
-        is_searched = geometry.areas_m2 <= _MAX_SEARCH_PIXEL_M2
-        is_searched &= geometry.normals[..., 2] >= _MIN_SEARCH_UPWARD_SHARE
+        is_searched = geometry.normals[..., 2] >= _MIN_SEARCH_UPWARD_SHARE
+        has_reading = np.isfinite(geometry.points[..., 0])
+        is_suspect, repeat_count = _mark_boxes(frame.detections or ()), 1.0
         if frame.thermal is not None:
             self._charge_operations(4 * frame.thermal.size)
             image = pixels.resample_image(frame.thermal)
             regions, is_warm = find_warm_regions(frame, image, geometry, self._charge_operations)
             for region in regions:
                 self._select_track(now, region.position, region.is_hot).add_region(now, region)
-            is_searched &= ~self._mark_doubtful_pixels(image, geometry, is_warm)
-            is_searched &= (image < MAX_SEARCH_C) | (frame.detections is not None)
+            is_suspect |= is_warm
+            if frame.detections is None:
+                has_reading &= np.isfinite(image)
+                is_searched &= image < MAX_SEARCH_C
+                repeat_count = np.divide(pixels.SHAPE, frame.thermal.shape).clip(min=1).prod()
         detections = sorted(frame.detections or (), key=lambda detection: -detection.confidence)
         for detection in detections[:_MAX_DETECTION_COUNT]:
             if position := _locate_detection(frame, detection):
                 self._select_track(now, position).add_detection(now, position, detection.confidence)
         self._charge_operations(_SEARCH_OPERATIONS)
+        is_searched &= repeat_count * geometry.areas_m2 <= _MAX_SEARCH_PIXEL_M2
+        is_searched &= ~self._mark_doubtful_pixels(geometry, has_reading, is_suspect)
         return _list_cells(self._grid, geometry.points[is_searched])
 
     def pop_reports(self, now: float, radius_m: float) -> Iterator[PersonReport]:
@@ -119,19 +127,19 @@ class PersonDetector:
         self._entries = [e for e in self._entries if now - e.track.seen_at < _TRACK_LIFETIME_S]
 
     def _mark_doubtful_pixels(
-        self, image: pixels.Floats, geometry: pixels.PixelGeometry, is_warm: NDArray[np.bool_]
-    ) -> NDArray[np.bool_]:
+        self, geometry: pixels.PixelGeometry, has_reading: _Mask, is_suspect: _Mask
+    ) -> _Mask:
         """Return the pixels near what may be a person, whom the cues reject or cannot measure."""
         has_point = np.isfinite(geometry.points[..., 0])
-        is_gap = ndimage.minimum_filter1d(~(has_point & np.isfinite(image)), _GAP_PIXELS)
-        is_doubtful = ndimage.maximum_filter(is_gap | (is_warm & ~has_point), _GAP_WINDOW_PIXELS)
+        is_gap = ndimage.minimum_filter1d(~has_reading, _GAP_PIXELS)
+        is_doubtful = ndimage.maximum_filter(is_gap | (is_suspect & ~has_point), _GAP_WINDOW_PIXELS)
         sources = [entry.track.position for entry in self._entries]
-        points = geometry.points[is_warm & has_point]
+        points = geometry.points[is_suspect & has_point]
         sources += points[:: 1 + len(points) // _MAX_WARM_POINT_COUNT].tolist()
         self._charge_operations(_DISTANCE_OPERATIONS * len(sources))
         for source in sources:
             is_doubtful |= np.square(geometry.points - source).sum(axis=2) < _WARM_RADIUS_M**2
-        return np.asarray(is_doubtful | is_warm)
+        return np.asarray(is_doubtful | is_suspect)
 
     def _select_track(self, now: float, position: Vector, is_hot: bool = False) -> Track:
         """A full table gives up the judged track that has been out of sight longest."""
@@ -156,6 +164,19 @@ class PersonDetector:
         return PersonReport(
             observed_s, self._drone, (x, y, z), radius_cm, percent, frame_count, peak_c, area_dm2
         )
+
+
+def _mark_boxes(detections: Iterable[Detection]) -> _Mask:
+    is_marked, (height, width) = np.zeros(pixels.SHAPE, np.bool_), pixels.SHAPE
+    for detection in detections:
+        is_marked[_get_box_slices(detection, height, width)] = True
+    return is_marked
+
+
+def _get_box_slices(detection: Detection, height: int, width: int) -> tuple[slice, slice]:
+    left, top, right, bottom = detection.box
+    rows = slice(int(top * height), math.ceil(bottom * height))
+    return rows, slice(int(left * width), math.ceil(right * width))
 
 
 def _measure_distance(track: Track, position: Vector, is_hot: bool) -> float:
@@ -186,9 +207,7 @@ def _list_cells(grid: TileGrid, points: NDArray[np.float64]) -> dict[int, CellSe
 def _locate_detection(frame: SensorFrame, detection: Detection) -> Vector | None:
     """Return None if the box has no depth, as for a person beyond the range."""
     (height, width), (left, top, right, bottom) = frame.depth.shape, detection.box
-    rows = slice(int(top * height), math.ceil(bottom * height))
-    columns = slice(int(left * width), math.ceil(right * width))
-    depth = frame.depth[rows, columns]
+    depth = frame.depth[_get_box_slices(detection, height, width)]
     depth = depth[:: 1 + depth.shape[0] // 32, :: 1 + depth.shape[1] // 32]
     if not len(depths_m := depth[(depth > 0) & np.isfinite(depth)]):
         return None
