@@ -207,3 +207,23 @@ def test_seal_that_lacks_its_quorum_does_not_delay_the_repair():
     cluster.replace_disk(members[1])
     start_s = cluster.now
     cluster.run_until(lambda: any(t > start_s + 1 for t in writer.acknowledged_s), 12)
+
+
+def acknowledge_and_gather_members():
+    """Return a cluster whose idle members have flown to one floor after an acknowledgement."""
+    cluster = Cluster(create_plan(3, placement="across_floors"))
+    cluster.land_replicas([(2.0, 2.0, 3.0 * floor + 1) for floor in (0, 2, 4)])
+    client = Client(cluster.start_all())
+    client.send_request(cluster.placement.members[0][0], create_submit(client.node_id, 0))
+    cluster.run_until(cluster.is_healed, 30)
+    (outcome,) = client.send_request(cluster.find_leader(), create_submit(client.node_id, 0))
+    assert outcome.status == Status.APPLIED
+    cluster.run_for(60)
+    for replica in cluster.replicas.values():
+        replica.position = cluster.replicas[cluster.find_leader()].position
+    return cluster
+
+
+def test_idle_shard_asks_for_an_archive_once_its_members_share_a_floor():
+    cluster = acknowledge_and_gather_members()
+    cluster.run_until(lambda: cluster.list_infos()[cluster.find_leader()].is_withholding, 5)

@@ -35,6 +35,7 @@ from tilemesh.replication.admission.spread import is_spread, needs_tablet_copy
 from tilemesh.replication.archive.server import ArchiveServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.leader import Leader
+from tilemesh.replication.raft.messages import MEMBER_COUNT
 from tilemesh.replication.sharding.reads import ReadServer, send_unavailable
 from tilemesh.replication.sharding.state_machine import StateMachine
 from tilemesh.replication.storage.shard_log import ShardLog
@@ -144,16 +145,17 @@ class WriteServer:
         return may_acknowledge
 
     def poll_spread(self, now: float) -> None:
-        """A new leader checks once without a request, if it has inherited any delta.
+        """Also check without a request: a new leader once, and any while members may be moving.
 
-        A tablet's archive may be all that protects those, and a wiped tablet fetches it again only
-        while the shard reports that it withholds.
+        A tablet's archive may be all that protects the acknowledged deltas, and a tablet fetches it
+        only while the shard reports that it withholds.
         """
-        leader = self.leader
-        has_unchecked_deltas = not self._has_checked_spread and self._log.record.outcome_count > 0
-        has_unchecked_deltas &= not leader.awaits_third_copy
+        leader, log = self.leader, self._log
+        may_have_gathered = len(log.configuration.in_sync) == MEMBER_COUNT
+        may_have_gathered &= not self._archive_server.has_entry(log.commit_index)
+        is_due = log.record.outcome_count > 0 and (may_have_gathered or not self._has_checked_spread)
         if leader.withheld_at < math.inf or (
-            has_unchecked_deltas and leader.is_stored(leader.first_index)
+            is_due and not leader.awaits_third_copy and leader.is_stored(leader.first_index)
         ):
             self.check_spread(now)
 

@@ -35,6 +35,7 @@ class Follower:
             self.match_index = max(0, min(log.commit_index, leader_commit_index - 1))
         self.is_reply_due = False
         self._reported_can_store = True
+        self._reported_floor: int | None = None
         self.nbytes = 0
         self._round = self._committed_sequence = 0
         self._early_appends: dict[int, Append[Any]] = {}
@@ -89,9 +90,15 @@ class Follower:
             or detector.is_unresponsive(now, self.leader, self.asked_s, is_needed=self.is_waiting)
         )
 
+    def check_floor(self) -> None:
+        """The leader of an idle group asks nothing, but must know if its copies gather."""
+        if self._host.node_id in self._log.configuration.in_sync:
+            self.is_reply_due |= self._reported_floor not in (None, self._get_floor())
+
     def send_reply(self) -> None:
         log, configuration = self._log, self._log.configuration
         self.is_reply_due, self._reported_can_store = False, self._host.can_store
+        self._reported_floor = self._get_floor()
         sequence = configuration.sequence if configuration.term == log.term else 0
         is_current = sequence >= max(1, self._committed_sequence)
         reply = AppendReply(
@@ -102,13 +109,16 @@ class Follower:
             sequence,
             None if is_current and log.incarnation in configuration.voters else log.incarnation,
             None if log.has_backlog else round(100 * self._host.mesh.get_load()),
-            self._host.plan.get_floor(self._host.get_position()[2]),
+            self._reported_floor,
             self._host.can_store,
             self._measure_free_bytes(),
         )
         self._host.send_message(
             self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.group), priority=3
         )
+
+    def _get_floor(self) -> int:
+        return self._host.plan.get_floor(self._host.get_position()[2])
 
     def _measure_free_bytes(self) -> int | None:
         """An in-sync member reports only that its flash is low, as 0."""

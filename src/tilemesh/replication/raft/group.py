@@ -236,6 +236,7 @@ class Group:
         if not (self.is_member or self.is_recovering or election.is_eligible(self.log)):
             return
         if self.follower:
+            self.follower.check_floor()
             self._watch_leader(now, self.follower)
         if self.follower:
             return
