@@ -148,6 +148,14 @@ def test_damaged_archive_of_a_stopped_tablet_is_named(directory, fraction):
     )
 
 
+@pytest.mark.parametrize("frame_count", [0, 5])
+def test_shortened_archive_of_the_only_tablet_is_named(directory, frame_count):
+    path = directory.path / "nodes/tablet/node.archive-1"
+    path.write_bytes(b"\xd7\x1e".join(path.read_bytes().split(b"\xd7\x1e")[: frame_count + 1]))
+    _, (gap,) = rebuild_tiles(directory)
+    assert "its archive of sortie 1 lacks the ends of the logs" in gap
+
+
 def test_new_tablet_names_the_sortie_whose_logs_it_lacks(tmp_path):
     outage = {"at_s": 1000, "kind": "out_of_range", "target": "tablet", "duration_s": 200}
     keys = KEYS | {"tablets": [{"start_s": 1001}], "faults": [outage]}

@@ -77,4 +77,9 @@ So a rule can only wait in both. Counting the tablet as a suspect is a change of
 consensus and placement fail, 11 of them because a world like B then needs the operator. B has one lost disk, which the fault model allows; A has two old ones, which it does not. The rule therefore stays. A launch disk gives the same pair of
 worlds, with a first start in place of the restart.
 
+**A new epoch instead of the wait** was then built: `experiments/epoch_after_tablet_restart.patch`. A candidate whose votes cannot rule out those two disks waits 15 s for more, and then begins an epoch by an ordinary election.
+In three of three variants of A, no version was used twice, and the returning replica restored the delta. But B gets the same treatment. Of 740 tests of replication, 11 then saw a new epoch after faults within the model, and three
+fault searches failed, with "the outcome differs from what was applied". That would give an ordinary restart a recovery's weaker promises, and 15 s more without writes, to cover two rollbacks at once. So it is not in the product.
+`tests/replication/raft/test_old_tablet_disk.py` shows A as an expected failure.
+
 The rule hides three planted bugs of the weaker rule from the search. Their tests now switch it off.

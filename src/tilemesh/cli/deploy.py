@@ -70,6 +70,12 @@ def plan_hosts(
     plan = directory.read_plan()
     for warning in (*list_address_warnings(hosts), *list_host_warnings(plan)):
         typer.echo(f"warning: {warning}", err=True)
+    if plan.radio_time_s and len(plan.tablet_ids) == 1:
+        typer.echo(
+            "warning: once the radios stop, the tablet's disk has the only copy of the map and the "
+            "markers; add a second tablet with [[tablets]]",
+            err=True,
+        )
     start = time.strftime("%Y-%m-%d %H:%M:%S %Z", time.localtime(config.start_unix_s))
     if scenario.building.kind == "site":
         typer.echo(

@@ -13,7 +13,7 @@ from testbed.replication.clients import (
 from testbed.replication.cluster import Cluster, start_cluster
 from testbed.replication.fakes import create_plan
 from testbed.replication.writers import record_holders
-from tilemesh.protocol.messages import Status
+from tilemesh.protocol.messages import ReadReply, Status
 from tilemesh.replication.raft.messages import Append, AppendReply
 
 
@@ -227,3 +227,18 @@ def acknowledge_and_gather_members():
 def test_idle_shard_asks_for_an_archive_once_its_members_share_a_floor():
     cluster = acknowledge_and_gather_members()
     cluster.run_until(lambda: cluster.list_infos()[cluster.find_leader()].is_withholding, 5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="withheld deltas are readable")
+def test_version_that_was_read_survives_a_collapse():
+    cluster = start_pack(9)
+    cluster.replicas[9].position, cluster.replicas[9].is_landed = (30.0, 2.0, 21.0), True
+    cluster.isolate_replica(9)
+    client = Client(cluster)
+    submit = create_submit(client.node_id, 0)
+    client.send_request(cluster.placement.members[0][0], submit)
+    cluster.run_until(cluster.find_leader, 30)
+    client.send_request(cluster.find_leader(), submit, wait_s=30)
+    replies = client.send_request(cluster.find_leader(), create_read())
+    is_read = any(isinstance(reply, ReadReply) and reply.view.version for reply in replies)
+    assert not is_read or cluster._has_delta(9, 0, submit.delta_id), "only two floors hold it"

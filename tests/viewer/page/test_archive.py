@@ -22,10 +22,14 @@ def test_page_follows_the_archive_until_the_radios_stop(open_page, tmp_path):
         swarm.advance_to(65)
         expect(share).to_have_text("Archived 100%")
         expect(notices).to_contain_text("All that they saved is archived")
+        expect(notices).to_contain_text("this disk may have the only copy")
 
         archive = override_status(tablet)["archive"]
         archive.update(is_complete=False, entry_count=30, pending_count=10)
         expect(share).to_have_text("Archived 75%")
         expect(notices).to_contain_text("archive lacks at least 10 updates")
+        archive.update(missing_sorties=[0, 2], missing_tiles=[4, 5])
+        expect(notices).to_contain_text("may lack a part of the logs of sortie 0, 2")
+        expect(notices).to_contain_text("cannot rebuild 2 tiles")
     finally:
         swarm.stop()

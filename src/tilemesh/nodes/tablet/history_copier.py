@@ -86,10 +86,6 @@ class HistoryCopier:
         """Return those of which another tablet may have more."""
         return set[int]().union(*self._differing_sorties.values())
 
-    def count_compared_sorties(self) -> float:
-        """Return below which sortie no other tablet has logs that this one lacks."""
-        return min(self._compared_counts.values(), default=math.inf)
-
     def handle_message(
         self, now: float, source: int, message: HistoryRequest | HistoryReply
     ) -> None:

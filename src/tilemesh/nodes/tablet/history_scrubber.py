@@ -20,8 +20,6 @@ class HistoryScrubber:
         self._present = history.plan.sortie.number
         self._earlier = [sortie for sortie in history.plans if sortie != self._present]
         self._next_sorties = cycle(self._earlier[::-1])
-        self._lacks_deltas: dict[tuple[int, int], bool] = {}
-        """By sortie and the count of its archived segments."""
         for sortie in history.plans:
             self._queue_sortie(sortie)
 
@@ -41,20 +39,9 @@ class HistoryScrubber:
         starts = ((n, tile) for n, tiles in history.missing_starts.items() for tile in tiles)
         return {tile for sortie, tile in starts if history.needs_start(sortie, tile)}
 
-    def list_missing_sorties(self, compared_count: float) -> list[int]:
-        """Return the earlier sorties whose logs may not be whole here.
-
-        No other tablet has more of the first `compared_count`, so those logs need not be final.
-        """
-        history = self._history
-        return [
-            sortie
-            for sortie in filter(history.list_open_shards, self._earlier)
-            if sortie >= compared_count
-            or not history.open_archive(sortie).segments
-            or history.is_archive_damaged(sortie)
-            or self._lacks_manifest_deltas(sortie)
-        ]
+    def list_missing_sorties(self) -> list[int]:
+        """Return the earlier sorties whose logs are not final here, and so may be shortened."""
+        return list(filter(self._history.list_open_shards, self._earlier))
 
     def _queue_sortie(self, sortie: int) -> None:
         tiles = range(self._history.plan.grid.tile_count if sortie else 0)
@@ -70,9 +57,3 @@ class HistoryScrubber:
         for sortie, tile in list(islice(keys, _MAX_READ_COUNT)):
             if history.replay_count < max_replay_count:
                 history.read_start(sortie, tile)
-
-    def _lacks_manifest_deltas(self, sortie: int) -> bool:
-        key = sortie, len(self._history.open_archive(sortie).segments)
-        if key not in self._lacks_deltas:
-            self._lacks_deltas[key] = bool(self._history.list_shortened_tiles(sortie))
-        return self._lacks_deltas[key]

@@ -91,13 +91,13 @@ class Reconciler:
         """Return `status`, which is of the present logs, with what else the disk lacks."""
         try:
             tiles = sorted(self._uncertain_tiles | self._scrubber.list_missing_tiles())
-            sorties = self._scrubber.list_missing_sorties(self._copier.count_compared_sorties())
+            sorties = self._scrubber.list_missing_sorties()
         except sqlite3.Error as error:
             return replace(status, is_complete=False, failure=status.failure or str(error))
         sorties = sorted(self._copier.list_differing_sorties().union(sorties))
         return replace(
             status,
-            pending_count=status.pending_count + len(tiles) + len(sorties),
+            pending_count=status.pending_count + len(tiles),
             is_complete=status.is_complete and not (tiles or sorties),
             missing_sorties=sorties,
             missing_tiles=tiles,

@@ -20,10 +20,7 @@ _MAX_NAMED_COUNT: Final = 10
 
 
 def list_history_gaps(history: SiteHistory) -> list[str]:
-    """Rebuild what the last sortie's files lack, and describe why deltas may still be missing.
-
-    A single tablet has confirmed every acknowledged delta, so its logs need not be final.
-    """
+    """Rebuild what the last sortie's files lack, and describe why deltas may still be missing."""
     plan, descriptions = history.plan, []
     sortie, tiles = plan.sortie.number, range(plan.grid.tile_count)
     open_shards = history.list_open_shards(sortie)
@@ -33,7 +30,7 @@ def list_history_gaps(history: SiteHistory) -> list[str]:
             f"its archive of sortie {sortie} is damaged, in the logs of shards "
             f"{format_numbers(open_shards)}"
         )
-    elif open_shards and len(plan.tablet_ids) > 1:
+    elif open_shards:
         descriptions.append(
             f"its archive of sortie {sortie} lacks the ends of the logs of shards "
             f"{format_numbers(open_shards)}"

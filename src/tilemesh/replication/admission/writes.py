@@ -153,7 +153,8 @@ class WriteServer:
         leader, log = self.leader, self._log
         may_have_gathered = len(log.configuration.in_sync) == MEMBER_COUNT
         may_have_gathered &= not self._archive_server.has_entry(log.commit_index)
-        is_due = log.record.outcome_count > 0 and (may_have_gathered or not self._has_checked_spread)
+        is_due = may_have_gathered or not self._has_checked_spread
+        is_due &= log.record.outcome_count > 0
         if leader.withheld_at < math.inf or (
             is_due and not leader.awaits_third_copy and leader.is_stored(leader.first_index)
         ):

@@ -60,12 +60,7 @@ class Archive:
 
     def list_open_shards(self, shards: Iterable[int]) -> list[int]:
         """Return those of `shards` whose logs are not final, or have a gap from damage."""
-        return sorted(
-            shard
-            for shard in shards
-            if not self.trees[shard].is_closed
-            or (self.has_unreadable_bytes and self.trees[shard].has_orphans)
-        )
+        return sorted(n for n in shards if self.trees[n].has_orphans or not self.trees[n].is_closed)
 
     def repair_file(self) -> None:
         """Store everything again if the file has changed: the drones may be gone by now."""

@@ -81,20 +81,10 @@ class SiteHistory:
         return self.open_archive(sortie).list_open_shards(self._shards[sortie])
 
     def is_archive_damaged(self, sortie: int) -> bool:
-        """Unreadable bytes have held nothing that final logs lack."""
+        """Unreadable bytes have held nothing that final logs without a gap lack."""
         archive = self.open_archive(sortie)
-        return archive.has_unreadable_bytes and bool(self.list_open_shards(sortie))
-
-    def list_shortened_tiles(self, sortie: int) -> list[int]:
-        """Return those of which a later checkpoint has more of the sortie's log than this disk."""
-        manifests = filter(None, map(self.get_manifest, self.plans))
-        origins = {entry.origin for manifest in manifests for entry in manifest}
-        return sorted(
-            origin.tile
-            for origin in origins
-            if origin.version and origin.sortie == sortie
-            if not self._may_reach_version(sortie, origin.tile, origin.version)
-        )
+        has_gap = any(tree.has_orphans for tree in archive.trees.values())
+        return has_gap or (archive.has_unreadable_bytes and bool(self.list_open_shards(sortie)))
 
     def needs_start(self, sortie: int, tile: int) -> bool:
         return sortie == self.plan.sortie.number or bool(self.get_logs(sortie, tile))

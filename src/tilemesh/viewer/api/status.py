@@ -13,6 +13,7 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.api.flight_order import OrderDependency, OrderProgress
 from tilemesh.viewer.api.recovery import StalledRegion, list_shard_floors, list_stalled_regions
+from tilemesh.viewer.archive import SupersededView
 from tilemesh.viewer.floor_plan import LEGEND, UNVERIFIED_LEGEND
 from tilemesh.viewer.floor_warnings import find_gap_start
 from tilemesh.viewer.markers import DeletedMarker, Marker
@@ -109,6 +110,8 @@ class ArchiveProgress(ApiModel):
     """The earlier sorties of whose logs this tablet may lack a part."""
     missing_tiles: list[int]
     """Those whose logs it cannot replay, for lack of the state that a sortie started from."""
+    is_only_copy: bool
+    """No other tablet is in contact, or has been since the closing time."""
 
 
 class Status(ApiModel):
@@ -141,6 +144,8 @@ class Status(ApiModel):
     tile_states: list[int]
     """0: received, as its shard last reported it; 1: stale; 2: unavailable; 3: unmapped; 4: no
     report yet. None of them says that the building is still so; see `tile_observed_s`."""
+    superseded_tiles: list[int]
+    """Their floor counts as unverified, since their views lack saved deltas or a later epoch."""
     outdated_tiles: list[int]
     """Tiles of which a newer version is known to exist."""
     unverified_tiles: list[int]
@@ -270,6 +275,7 @@ def get_status(
         tile_sequences=[view.sequence if view else 0 for view in views],
         tile_qualities=[view.quality if view else 0 for view in views],
         tile_states=list(trust.states),
+        superseded_tiles=[view.tile for view in views if isinstance(view, SupersededView)],
         outdated_tiles=trust.outdated_tiles,
         unverified_tiles=status.unverified_tiles if status else [],
         tile_uncertainties_m=[get_tile_uncertainty(snapshot, tile) for tile in range(len(views))],

@@ -28,8 +28,10 @@ export const refreshStatus = createTask(async () => {
   const rolledBackTiles = listRolledBackTiles(tiles, status.tile_versions, minimumVersions);
   recordVersions(tiles, status.tile_versions);
   // A tablet that has lost its disk uses sequences again.
+  const supersededTiles = new Set(status.superseded_tiles);
   status.tile_sequences = status.tile_sequences.map(
-    (sequence, tile) => sequence && `${sequence}/${status.tile_versions[tile]}`,
+    (sequence, tile) =>
+      sequence && `${sequence}/${status.tile_versions[tile]}/${supersededTiles.has(tile)}`,
   );
   for (const tile of rolledBackTiles) {
     status.tile_versions[tile] = minimumVersions[tile];

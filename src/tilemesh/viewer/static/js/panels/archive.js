@@ -23,9 +23,15 @@ export function* listArchiveNotices({ archive, t }) {
     const tiles = formatCount(archive.missing_tiles.length, "tile");
     yield ["error", `This tablet cannot rebuild ${tiles}. Prepare the next sortie on another.`];
   }
+  if (t >= archive.radio_end_s && archive.is_only_copy) {
+    const text = "No other tablet was in contact, so this disk may have the only copy of the sortie.";
+    yield ["battery", `${text} Stop the tablet, and copy its directory.`];
+  }
   const end = formatClock(archive.radio_end_s);
   if (t >= archive.radio_end_s && archive.is_complete) {
     yield ["battery", `The drones' radios stopped at ${end}. All that they saved is archived.`];
+  } else if (t >= archive.radio_end_s && !archive.pending_count && archive.missing_sorties.length) {
+    yield ["battery", `The drones' radios stopped at ${end}.`];
   } else if (t >= archive.radio_end_s) {
     const missing = archive.pending_count
       ? `at least ${formatCount(archive.pending_count, "update")}`
