@@ -93,6 +93,20 @@ def test_further_signals_do_not_interrupt_the_landing(config_path, monkeypatch):
     assert (result.exit_code, events) == (130, ["landed"])
 
 
+def test_signal_that_arrives_in_a_finalizer_still_ends_the_node(config_path, monkeypatch):
+    class Finalizer:
+        def __del__(self):
+            signal.raise_signal(signal.SIGINT)
+
+    def run_after_signal(*_):
+        Finalizer()
+        wait_until(lambda: False)
+
+    monkeypatch.setattr(AdapterNode, "run", run_after_signal)
+    monkeypatch.setattr("sys.unraisablehook", lambda _: None)
+    assert run_node_command(config_path, FlightConfig("mavlink", "/dev/none")).exit_code == 130
+
+
 def test_drone_lands_although_the_closing_is_interrupted(monkeypatch):
     def raise_interrupt(*_):
         raise KeyboardInterrupt

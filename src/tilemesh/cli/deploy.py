@@ -1,7 +1,6 @@
 """`tilemesh plan`, `node` and `collect`: one mission across several hosts."""
 
 import re
-import signal
 import time
 from enum import StrEnum
 from functools import partial
@@ -11,7 +10,6 @@ from typing import Annotated, NoReturn
 import typer
 
 from tilemesh.cli.arguments import (
-    INTERRUPTED_EXIT_CODE,
     OutputDirectory,
     Overrides,
     ScenarioSource,
@@ -21,6 +19,7 @@ from tilemesh.cli.arguments import (
     ViewerHost,
     ViewerPort,
 )
+from tilemesh.cli.signals import exit_on_signals
 from tilemesh.protocol.mission import get_tablet_name
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import load_scenario
@@ -177,24 +176,9 @@ def _run_on_devices(
     if page_address and node.tablet_number is not None:
         endpoint = create_endpoint(*page_address, node.directory.path, node.tablet_number)
         typer.echo(f"{node.name.capitalize()}: {endpoint.url}")
-    received_signals: list[int] = []
-
-    def interrupt_node(signal_number: int, frame: object) -> None:
-        """The drone then lands. A further signal would interrupt that."""
-        received_signals.append(signal_number)
-        if len(received_signals) == 1:
-            raise KeyboardInterrupt
-
-    for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
-        if signal.getsignal(signal_number) is not signal.SIG_IGN:
-            signal.signal(signal_number, interrupt_node)
     try:
-        with report_compilation():
+        with exit_on_signals(), report_compilation():
             failure = node.run(endpoint, None if launch is None else launch.value, typer.echo)
-    except (KeyboardInterrupt, SystemError):  # Numba turns the one into the other.
-        if not received_signals:
-            raise
-        raise typer.Exit(INTERRUPTED_EXIT_CODE) from None
     except LaunchError as error:
         raise ScenarioError(re.sub(r'launch="(\w+)"', r"--launch \1", str(error))) from error
     raise typer.Exit(1 if failure else 0)
