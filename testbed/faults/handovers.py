@@ -6,6 +6,8 @@ That tablet starts late, crashes, is cut off, wiped, rolled back or destroyed, a
 archives and checkpoints, in flight and between sorties. Sorties from its entrance are prepared on
 it. Shards lose all their members and are recovered, and no replica's disk may come home.
 The other tablet is spared, so the last map must have every acknowledged delta once.
+
+Every fourth seed has only one tablet. It keeps its archives, and only its checkpoints are damaged.
 """
 
 import math
@@ -28,12 +30,21 @@ from testbed.missions.incidents import (
 )
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.nodes.tablet.delta_restorer import DeltaRestorer
+from tilemesh.replication.checkpoint import lineage
+from tilemesh.replication.checkpoint.history import SiteHistory
+from tilemesh.replication.checkpoint.manifest import Lineage
 from tilemesh.runtime import sorties
-from tilemesh.runtime.disk import list_node_files
 
 START_TIMES_S = 0, 1000, 2000
 RADIO_TIME_S = 160
-FAULTY_NAME = "tablet-1"
+
+MUTATIONS = {
+    "records_are_not_rebuilt": (SiteHistory, "_rebuild_start", lambda *_: None),
+    "manifest_is_ignored": (lineage, "find_lineage", lambda *_: Lineage()),
+    "deltas_are_not_offered": (DeltaRestorer, "add_delta", lambda *_: None),
+}
+"""Errors that the search must find, as arguments of `mock.patch.object`."""
 
 
 def draw_keys(generator):
@@ -61,11 +72,15 @@ def draw_keys(generator):
 
 def find_violations(seed, output_directory):
     generator = random.Random(seed)
-    keys = draw_keys(generator)
+    keys, faulty_name, pattern = draw_keys(generator), "tablet-1", "node.[ac]*"
+    if seed % 4 == 3:
+        faults = [fault for fault in keys["faults"] if fault["target"] != "tablet"]
+        keys |= {"tablets": [], "faults": faults}
+        faulty_name, pattern = "tablet", "node.checkpoint-*"
     options, prepare_disks = create_recovering_options(output_directory), sorties._prepare_disks
 
     def flip_random_bit(probability):
-        paths = sorted(list_node_files(Path(output_directory, "nodes", FAULTY_NAME, "node.sqlite")))
+        paths = sorted(Path(output_directory, "nodes", faulty_name).glob(pattern))
         if paths and generator.random() < probability:
             path = generator.choice(paths)
             flip_bit(path, generator.randrange(path.stat().st_size))
@@ -87,7 +102,7 @@ def find_violations(seed, output_directory):
         run_options = replace(options, monitor=act_on_tablets)
         simulate_incident(output_directory, *overrides, options=run_options, **keys)
     mismatches = replay_run(output_directory).mismatches
-    mismatches = [text for text in mismatches if f"{FAULTY_NAME} has a damaged" not in text]
+    mismatches = [text for text in mismatches if f"{faulty_name} has a damaged" not in text]
     return audit_run(output_directory).violations + mismatches
 
 

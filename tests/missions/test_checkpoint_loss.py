@@ -176,6 +176,20 @@ def test_tablet_marks_the_tiles_that_lack_its_archived_deltas(tmp_path):
     assert tiles <= set(create_client(tmp_path).get("/api/status").json()["outdated_tiles"])
 
 
+def test_tablet_that_is_behind_marks_the_tiles_that_another_may_have_more_of(tmp_path):
+    faults = [
+        {"at_s": 25, "kind": "out_of_range", "target": "tablet", "duration_s": 100},
+        {"at_s": 1000, "kind": "out_of_range", "target": "tablet", "tablet": 1, "duration_s": 100},
+    ]
+    keys = KEYS | {"duration_s": 1030, "tablets": [{"entrance": 1}], "faults": faults}
+    with patch_landings(None):
+        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    tiles = {int(text.split()[6]) for text in list_lacking_deltas(tmp_path)}
+    assert tiles
+    assert tiles <= set(create_client(tmp_path).get("/api/status").json()["outdated_tiles"])
+    assert any("still lacks a part of sortie 0" in gap for gap in rebuild_tiles(directory)[1])
+
+
 def test_deltas_that_only_a_skipped_sortie_has_restored_are_offered_again(tmp_path):
     """Tablet 1 has sortie 0's deltas only in the log of sortie 1, and sortie 2 starts blank."""
     keys = {
@@ -239,4 +253,4 @@ def test_view_is_not_merged_while_another_tablet_has_its_deltas(tmp_path):
     with closing(directory.open_database("tablet-1")) as database:
         statuses = [TabletStore(database).read_status(t) for t in range(1001, 1061)]
     assert any(status.superseded_versions for status in statuses)
-    assert not statuses[-1].superseded_versions
+    assert (statuses[-1].superseded_versions, statuses[-1].incomplete_tiles) == ({}, [])

@@ -74,13 +74,17 @@ class HistoryCopier:
     def list_connected_tablets(self) -> list[int]:
         return [n for n in self._query_times if self._context.mesh.estimate_cost(n) < math.inf]
 
+    def list_uncompared_tablets(self) -> list[int]:
+        """Return those that may have further logs of the earlier sorties."""
+        sortie = self._context.plan.sortie.number
+        return [n for n, count in self._compared_counts.items() if count < sortie]
+
     def awaits_logs(self, now: float) -> bool:
         """Return whether a tablet that has a route, or may soon get one, has yet to be compared."""
         sortie, connected_ids = self._context.plan.sortie, self.list_connected_tablets()
         self._first_poll_at = min(self._first_poll_at, now)
         is_early = now < max(self._first_poll_at, sortie.start_s) + _ROUTE_TIMEOUT_S
-        peer_ids = (n for n, count in self._compared_counts.items() if count < sortie.number)
-        return any(is_early or n in connected_ids for n in peer_ids)
+        return any(is_early or n in connected_ids for n in self.list_uncompared_tablets())
 
     def list_differing_sorties(self) -> set[int]:
         """Return those of which another tablet may have more."""

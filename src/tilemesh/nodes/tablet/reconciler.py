@@ -65,6 +65,8 @@ class Reconciler:
         """Those that are next to be compared with the archives."""
         self._uncertain_tiles: set[int] = set()
         """Those with archived deltas of which this tablet cannot tell whether the map has them."""
+        self._doubtful_tiles: list[int] | None = None
+        """Those whose starts may lack deltas that only another tablet has. None until read."""
         self._requested_tiles: set[int] = set()
         """Those whose starts `checkpoint` was fetching at the last poll."""
         self._min_versions: dict[int, int] = {}
@@ -84,8 +86,8 @@ class Reconciler:
         return not (has_deltas or self._checkpoint.missing_tiles or self._copier.is_copying)
 
     def list_incomplete_tiles(self) -> list[int]:
-        """Return those to which archived deltas have yet to be restored."""
-        return sorted(self._restorer.pending_counts)
+        """Return those to which archived deltas have yet to be restored, by any tablet."""
+        return sorted({*self._restorer.pending_counts, *(self._doubtful_tiles or ())})
 
     def add_missing_history(self, status: ArchiveStatus) -> ArchiveStatus:
         """Return `status`, which is of the present logs, with what else the disk lacks."""
@@ -150,7 +152,7 @@ class Reconciler:
         self._has_heard_other_tablet &= now >= compute_closing_time(self._context.plan)
         self._has_heard_other_tablet |= bool(self._copier.list_connected_tablets())
         may_copy = has_spare_air_time or now >= compute_half_time(self._context.plan)
-        if may_copy or (self._awaits_logs and self.deferred_tiles):
+        if may_copy or self._doubtful_tiles or (self._awaits_logs and self.deferred_tiles):
             self._copier.poll(now)
         with suppress(sqlite3.Error):  # The next call tries again.
             self._scrubber.poll(now)
@@ -159,6 +161,7 @@ class Reconciler:
         with suppress(sqlite3.Error):
             self._queue_changed_tiles(now)
             self._compare_due_tiles()
+            self._update_doubtful_tiles()
         self._restorer.poll(now)
 
     def _has_history(self, tile: int) -> bool:
@@ -220,6 +223,15 @@ class Reconciler:
         while self._due_tiles and self._history.replay_count < max_replay_count:
             self._compare_tile(tile := next(iter(self._due_tiles)))
             del self._due_tiles[tile]
+
+    def _update_doubtful_tiles(self) -> None:
+        """One stays so until the copied logs have been compared with it."""
+        is_compared = not (self._copier.is_copying or self._due_tiles)
+        if self._doubtful_tiles is None or (self._doubtful_tiles and is_compared):
+            sortie, has_peers = self._context.plan.sortie, self._copier.list_uncompared_tablets()
+            self._doubtful_tiles = (
+                self._history.list_doubtful_tiles(sortie.number) if has_peers else []
+            )
 
     def _compare_tile(self, tile: int) -> None:
         """A held view that the tile will then include needs no merge."""

@@ -1,6 +1,7 @@
 """Prepares a tablet's disk for a later sortie, while its node is not running."""
 
 from contextlib import suppress
+from itertools import pairwise
 from typing import Final
 
 from tilemesh.model.scene_model import SceneModel
@@ -40,6 +41,9 @@ def list_history_gaps(history: SiteHistory) -> list[str]:
             f"it lacks the states with which sortie {sortie} started tiles "
             f"{format_numbers(missing_tiles)}, and cannot rebuild them"
         )
+    for earlier, later in pairwise(history.plans):
+        if numbers := format_numbers(history.list_doubtful_tiles(later)):
+            descriptions.append(f"it still lacks a part of sortie {earlier}, in tiles {numbers}")
     return descriptions
 
 

@@ -4,7 +4,7 @@ A checkpoint record counts only if the manifest names its state. One that is mis
 rebuilt from earlier logs, or else listed in `missing_starts`, to be fetched and reported.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from itertools import chain
 
 from tilemesh.model.scene_model import SceneModel
@@ -35,7 +35,7 @@ class SiteHistory:
         self._indices: dict[int, TileLogIndex] = {}
         self._manifests: dict[int, list[ManifestEntry] | None] = {}
         self._checkpoints: dict[int, CheckpointFile] = {}
-        self._shards: dict[int, set[int]] = {}
+        self._tile_shards: dict[int, Sequence[int]] = {}
         self._replayable_tiles: set[int] = set()
         """Those whose starts in the present sortie are known to be intact and synced."""
         self.blocking_tiles: dict[int, list[int]] = {}
@@ -76,9 +76,19 @@ class SiteHistory:
 
     def list_open_shards(self, sortie: int) -> list[int]:
         """Return the shards whose archived logs are not final."""
-        if sortie not in self._shards:
-            self._shards[sortie] = set(plan_shards(self.plans[sortie]).tile_shards)
-        return self.open_archive(sortie).list_open_shards(self._shards[sortie])
+        return self.open_archive(sortie).list_open_shards(set(self._get_tile_shards(sortie)))
+
+    def has_whole_log(self, sortie: int, tile: int) -> bool:
+        shard = self._get_tile_shards(sortie)[tile]
+        if self.open_archive(sortie).list_open_shards([shard]):
+            return False
+        return not (self.get_logs(sortie, tile) and self.read_start(sortie, tile) is None)
+
+    def list_doubtful_tiles(self, sortie: int) -> list[int]:
+        """Return those whose starts may lack deltas of the preceding sortie, as this disk does."""
+        previous = max((n for n in self.plans if n < sortie), default=0)
+        entries = (entry for entry in self.get_manifest(sortie) or () if entry.may_lack_deltas)
+        return [e.origin.tile for e in entries if not self.has_whole_log(previous, e.origin.tile)]
 
     def is_archive_damaged(self, sortie: int) -> bool:
         """Unreadable bytes have held nothing that final logs without a gap lack."""
@@ -173,6 +183,11 @@ class SiteHistory:
     def replay_log(self, log: TileLog, start: TileCheckpoint) -> Iterator[ReplayStep]:
         self.replay_count += 1
         return replay_log(self._model, self.plan.max_base_age, log, start)
+
+    def _get_tile_shards(self, sortie: int) -> Sequence[int]:
+        if sortie not in self._tile_shards:
+            self._tile_shards[sortie] = plan_shards(self.plans[sortie]).tile_shards
+        return self._tile_shards[sortie]
 
     def _retry_starts(self, first_sortie: int, tiles: set[int] | None = None) -> None:
         for sortie, missing_tiles in self.missing_starts.items():

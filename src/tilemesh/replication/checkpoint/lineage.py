@@ -127,7 +127,8 @@ def rebuild_tile(history: SiteHistory, tile: int) -> RebuiltTile:
         checkpoint = TileCheckpoint(origin, create_snapshot(state.to_bytes()).snapshot)
     if history.get_manifest(sortie) is None and not lineage.min_epoch:
         sortie, decided_ids = 0, decided_ids | lineage.delta_ids
-    entry = ManifestEntry(checkpoint.origin, sortie, tuple(sorted(decided_ids)))
+    may_lack_deltas = not history.has_whole_log(history.plan.sortie.number, tile)
+    entry = ManifestEntry(checkpoint.origin, sortie, tuple(sorted(decided_ids)), may_lack_deltas)
     return RebuiltTile(checkpoint, entry)
 
 

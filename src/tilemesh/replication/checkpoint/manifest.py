@@ -22,6 +22,8 @@ class ManifestEntry(msgspec.Struct, frozen=True, array_like=True):
     """The state continues the tile's start in that sortie. Every tile starts blank in sortie 0."""
     delta_ids: tuple[DeltaId, ...] = ()
     """The deltas that it has applied or withdrawn since then."""
+    may_lack_deltas: bool = False
+    """The preparing tablet could not replay the tile's whole log of the preceding sortie."""
 
 
 class Lineage(NamedTuple):

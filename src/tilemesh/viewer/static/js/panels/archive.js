@@ -15,7 +15,7 @@ export function* listArchiveNotices({ archive, t }) {
   if (archive.failure) {
     yield ["error", `The tablet cannot write its archive: ${archive.failure}.`];
   }
-  if (t >= archive.closing_s && archive.missing_sorties.length) {
+  if (archive.missing_sorties.length) {
     const numbers = archive.missing_sorties.join(", ");
     yield ["error", `This tablet may lack a part of the logs of sortie ${numbers}.`];
   }
@@ -24,7 +24,7 @@ export function* listArchiveNotices({ archive, t }) {
     yield ["error", `This tablet cannot rebuild ${tiles}. Prepare the next sortie on another.`];
   }
   if (t >= archive.radio_end_s && archive.is_only_copy) {
-    const text = "No other tablet was in contact, so this disk may have the only copy of the sortie.";
+    const text = "No other tablet was in contact, so this disk may have the only copy.";
     yield ["battery", `${text} Stop the tablet, and copy its directory.`];
   }
   const end = formatClock(archive.radio_end_s);
