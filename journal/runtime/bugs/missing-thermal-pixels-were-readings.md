@@ -6,7 +6,7 @@
 
 **Cause.** 0 became -273 °C, which is finite and so no gap. A driver's image had no lower limit either.
 
-**Fix.** The ROS sensor turns 0 K into NaN, and the driver's filter does so below -100 °C.
+**Fix.** The ROS sensor turns 0 K into NaN, and the driver's filter does so below -100 °C. The sensor also hid how coarse a thermal camera is, by repeating its pixels to the depth image's size. It now returns only as many as the two focal lengths give.
 
 **Cost.** None.
 

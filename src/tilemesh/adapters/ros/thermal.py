@@ -11,6 +11,7 @@ from tilemesh.camera.camera_info import CameraInfo
 from tilemesh.camera.image_messages import decode_depth
 from tilemesh.camera.images import project_points
 from tilemesh.graphics.pinhole import compute_pixel_rays
+from tilemesh.model.findings.pixels import SHAPE as DETECTOR_SHAPE
 from tilemesh.protocol.hardware import SensorFrame
 
 _UNITS: Final = {"centikelvin": (0.01, -273.15), "kelvin": (1.0, -273.15), "celsius": (1.0, 0.0)}
@@ -29,7 +30,8 @@ def register_thermal(
 ) -> NDArray[np.float32]:
     """Return the temperature of each of `frame`'s points, and NaN for one that is not in view.
 
-    `pose` is the thermal camera's position and rotation at its exposure.
+    `pose` is the thermal camera's position and rotation at its exposure. If its pixels are coarser
+    than the detector's, the image has only as many, so that their area limits the searched floor.
     """
     topic, (factor, offset_c) = str(config.thermal_topic), _UNITS[str(config.thermal_unit)]
     image_c = decode_depth(message, topic).astype(np.float32) * factor + offset_c
@@ -47,4 +49,11 @@ def register_thermal(
     rows, columns, is_inside = project_points(points, lens.intrinsics, image_c.shape)
     values_c = lens.undistort_image(image_c, np.nan)[rows, columns]
     is_seen = is_inside & (depths_m[:, 0] > 0)
-    return np.where(is_seen, values_c, np.nan).astype(np.float32).reshape(height, width)
+    registered = np.where(is_seen, values_c, np.nan).astype(np.float32).reshape(height, width)
+    for axis, index in (0, 1), (1, 0):  # The intrinsics begin with fx and fy.
+        size = registered.shape[axis]
+        count = max(1, int(size * lens.intrinsics[index] / frame.intrinsics[index] + 1e-6))
+        if count < min(size, DETECTOR_SHAPE[axis]):
+            centers = (np.arange(count) + 0.5) * size / count
+            registered = registered.take(centers.astype(int), axis)
+    return registered
