@@ -6,9 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from testbed.viewer.change_logs import LAYOUT, create_log, create_view
+from tilemesh.model.field.layout import FIRST_LEVEL_SITE, ROW_COUNT
+from tilemesh.model.field.site_codes import COLUMN_COUNT, MASK, SiteCodes
+from tilemesh.model.field.views import TileView
 from tilemesh.nodes.tablet.change_backup import ChangeBackup
-from tilemesh.nodes.tablet.store import SwarmStatus
+from tilemesh.nodes.tablet.store import CellChange, ChangedCell, SwarmStatus
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, CELL_UNKNOWN, TILE_CELLS, TileGrid
+from tilemesh.protocol.messages import Quality
 from tilemesh.replication.registers.writes import Registers, Writer
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change, ChangeLog
@@ -214,3 +218,51 @@ def test_surface_that_is_found_beside_unknown_space_is_no_debris(monkeypatch):
     first[1:7, 1:7, 1] = second[1:7, 1:7, 1] = CELL_UNKNOWN
     second[2:6, 2:6, 2] = CELL_OCCUPIED
     assert log.list_changes(Snapshot(30, {}, None)) == []
+
+
+def test_slab_with_a_car_on_it_is_one_hole(monkeypatch):
+    """No scout has seen the cells between the slab's underside and the car's roof."""
+    log = create_log(monkeypatch, (30, 0, 6), (30, 1, 6))
+    first, second = (view.data for view in log._archive.list_views(0) if view.tile == 1)
+    first[3:6, 3:6, :2] = second[3:6, 3:6, :2] = CELL_UNKNOWN
+    first[3:6, 3:6, 2] = CELL_OCCUPIED
+    assert [change.area_m2 for change in log.list_changes(Snapshot(30, {}, None))] == [9]
+
+
+def test_collapse_is_not_dated_by_an_earlier_refinement_of_a_roof_on_the_slab(monkeypatch):
+    log = create_log(monkeypatch, (30, 1, 0), (90, 0, 5), (90, 1, 5))
+    first, second, _ = (view.data for view in log._archive.list_views(0) if view.tile == 1)
+    first[3:5, 3:5, 2] = second[3:5, 3:5, 1] = CELL_OCCUPIED
+    assert not log.list_changes(Snapshot(30, {}, None))
+    assert [(c.first_t, c.t) for c in log.list_changes(Snapshot(90, {}, None))] == [(90, 90)]
+
+
+@pytest.mark.parametrize(("width", "expected"), [(4, [4]), (2, [])], ids=["heap", "wall"])
+def test_debris_that_is_wider_than_a_displaced_wall_is_a_change(monkeypatch, width, expected):
+    log = create_log(monkeypatch, (30, 1, 0))
+    log._archive.list_views(2)[0].data[2 : 2 + width, : 16 // width, 1:3] = CELL_OCCUPIED
+    status = SwarmStatus(30, [], [], [], tile_uncertainties=bytes([8, 8]))
+    assert [change.area_m2 for change in log.list_changes(Snapshot(30, {}, status))] == expected
+
+
+@pytest.mark.parametrize(("first_site", "count"), [(0, 0), (FIRST_LEVEL_SITE, 1)])
+def test_cell_that_held_only_a_wall_patch_is_no_hole(first_site, count):
+    backup, cells = ChangeBackup(LAYOUT), np.full(TILE_CELLS, CELL_FREE, np.uint8)
+    cells[..., 2] = CELL_OCCUPIED
+    codes = np.zeros((ROW_COUNT, COLUMN_COUNT), np.int8)
+    codes[first_site + np.ravel_multi_index((3, 3, 2), TILE_CELLS), MASK] = 1
+    backup.record_view(1, 0, TileView(Quality.GEOMETRY, SiteCodes.from_dense(codes, cells.ravel())))
+    cells[3, 3, 2] = CELL_FREE
+    backup.record_view(60, 0, create_view(cells))
+    backup.poll(b"")
+    assert len(backup.changed_cells) == count
+
+
+@pytest.mark.parametrize(("mapped_s", "count"), [(1, 0), (2000, 1)], ids=["intact", "wiped"])
+def test_move_that_another_tablet_dates_by_its_return_is_not_new(monkeypatch, mapped_s, count):
+    log = create_log(monkeypatch)
+    views = [view._replace(t=mapped_s) for view in log._archive.list_views(0)]
+    log = ChangeLog(SimpleNamespace(layout=LAYOUT, list_views=lambda _: views))
+    cells = [ChangedCell(6 * index, CellChange.MOVED, 1900) for index in range(16)]
+    status = SwarmStatus(2000, [], [], [], changed_cells={1: cells})
+    assert len(log.list_changes(Snapshot(2000, {}, status), since_s=1000)) == count

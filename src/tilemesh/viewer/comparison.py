@@ -1,11 +1,11 @@
 """What has changed since an earlier sortie, and where no scout has looked since."""
 
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change
-from tilemesh.viewer.floors import Floor, list_layer_tiles
+from tilemesh.viewer.floors import Floor, list_layer_tiles, list_region_tiles
 from tilemesh.viewer.observation import ObservationTimes
 from tilemesh.viewer.sorties import list_sorties
 from tilemesh.viewer.tablet_map import TabletMap
@@ -19,7 +19,7 @@ class FloorCoverage:
     tile_count: int
     """The tiles that have surface on this floor."""
     uncompared_tiles: list[int]
-    """Those of them that the earlier sortie had not mostly mapped, or that are unobserved since."""
+    """Those of them that the earlier sortie did not mostly see, or that are unobserved since."""
     uncompared_floor_m2: float
     """Floor in the other tiles that has not been observed since either."""
 
@@ -36,24 +36,39 @@ class Comparison:
 def compare_with_sortie(tablet_map: TabletMap, snapshot: Snapshot, number: int) -> Comparison:
     """Raises ValueError unless the tablet has a record of sortie `number` and of a later one."""
     pairs = itertools.pairwise(list_sorties(tablet_map.layout, snapshot.t))
-    next_starts_s = {earlier.number: later.start_s for earlier, later in pairs}
-    if number not in next_starts_s:
+    starts_s = {earlier.number: (earlier.start_s, later.start_s) for earlier, later in pairs}
+    if number not in starts_s:
         raise ValueError(
             f"since_sortie must be an earlier sortie that this tablet has a record of "
-            f"({', '.join(map(str, next_starts_s)) or 'it has none'}), got {number}"
+            f"({', '.join(map(str, starts_s)) or 'it has none'}), got {number}"
         )
+    start_s, later_s = starts_s[number]
     # Another tablet may have found changes in sorties that this one has missed.
-    since_s = tablet_map.archive.read_status_time(next_starts_s[number]) or 0.0
+    since_s = tablet_map.archive.read_status_time(later_s) or 0.0
     changes = tablet_map.list_changes(snapshot, since_s)
-    earlier_tiles = tablet_map.changes.list_mapped_tiles(since_s, snapshot.t)
-    times = ObservationTimes(tablet_map.layout, snapshot)
+    mapped_tiles = tablet_map.changes.list_mapped_tiles(since_s, snapshot.t)
+    earlier_times, times = (
+        ObservationTimes(tablet_map.layout, item)
+        for item in (tablet_map.archive.read_snapshot(since_s), snapshot)
+    )
     # The sortie may have gone on after `since_s`, and its own sightings compare nothing.
-    later_s = next_starts_s[number]
     older_floor = [item for item in times.list_older_floor() if item.observed_s < later_s]
 
+    def list_times(source: ObservationTimes, floor: Floor) -> dict[int, float]:
+        return source.list_floor_times(floor.index, list_layer_tiles(tablet_map.grid, floor.layers))
+
+    unseen_tiles = [
+        {tile for tile, t in list_times(earlier_times, floor).items() if t < start_s}
+        for floor in tablet_map.floors
+    ]
+
+    def flag_change(change: Change) -> Change:
+        floor = tablet_map.floors[change.floor]
+        tiles = list_region_tiles(tablet_map.grid, floor, change.minimum, change.maximum)
+        return replace(change, may_be_older=not unseen_tiles[floor.index].isdisjoint(tiles))
+
     def measure_coverage(floor: Floor) -> FloorCoverage:
-        tiles = list_layer_tiles(tablet_map.grid, floor.layers)
-        times_s = times.list_floor_times(floor.index, tiles)
+        times_s, earlier_tiles = list_times(times, floor), mapped_tiles - unseen_tiles[floor.index]
         compared_tiles = {tile for tile, t in times_s.items() if t >= later_s} & earlier_tiles
         area_m2 = sum(
             item.area_m2
@@ -63,4 +78,5 @@ def compare_with_sortie(tablet_map: TabletMap, snapshot: Snapshot, number: int) 
         uncompared_tiles = sorted(times_s.keys() - compared_tiles)
         return FloorCoverage(floor.index, len(times_s), uncompared_tiles, area_m2)
 
+    changes = list(map(flag_change, changes))
     return Comparison(number, since_s, changes, list(map(measure_coverage, tablet_map.floors)))

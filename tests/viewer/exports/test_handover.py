@@ -54,14 +54,24 @@ def test_comparison_lists_only_later_changes(run, since_sortie, at_s, expected):
 def test_tiles_that_no_later_sortie_saw_are_not_compared(run):
     client = create_client(run)
     first, second = (
-        client.get(f"/api/comparison?since_sortie={number}").json()["floors"][1]
-        for number in (0, 1)
+        client.get(f"/api/comparison?since_sortie=0{query}").json()["floors"][1]
+        for query in ("", "&at_s=8000")
     )
     layout = client.get("/api/layout").json()
     columns = np.mod(second["uncompared_tiles"], layout["tile_shape"][0])
     assert first["uncompared_tiles"] == []
     assert 0 < len(columns) < second["tile_count"]
-    assert (layout["origin"][0] + columns * layout["tile_size_m"][0] < HOLES[2][0] - 2).all()
+    assert (layout["origin"][0] + columns * layout["tile_size_m"][0] > HOLES[1][2] + 2).all()
+
+
+def test_tiles_that_the_earlier_sortie_did_not_see_are_not_compared(run):
+    """Sorties 1 and 2 see different halves of the hall, and sortie 0 all of it."""
+    first, second = (
+        create_client(run).get(f"/api/comparison?since_sortie={number}").json() for number in (0, 1)
+    )
+    assert len(second["floors"][1]["uncompared_tiles"]) == second["floors"][1]["tile_count"]
+    assert [change["may_be_older"] for change in second["changes"]] == [True]
+    assert not any(change["may_be_older"] for change in first["changes"])
 
 
 def test_tablet_that_missed_the_end_of_a_sortie_counts_none_of_its_sightings(run, tmp_path):

@@ -4,7 +4,7 @@ Mapping itself changes single cells at every edge, so only a compact area or a h
 counts as a change (journal/tablet/decisions/viewer-changes.md).
 """
 
-import math
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, replace
 from typing import Final, Literal
@@ -55,6 +55,8 @@ class Change:
     """The median height of the tops of its cells."""
     first_t: float = 0.0
     """The mission time at which its first square metre changed on the tablet."""
+    may_be_older: bool = False
+    """In a comparison: the earlier sortie did not see the area, so the change may be older."""
 
 
 def find_changes(
@@ -79,7 +81,7 @@ def find_changes(
         for array, tile_array in zip(history, tile_history, strict=True):
             np.asarray(array)[block] = tile_array
         errors_m[block] = uncertainty_codes[tile] * UNCERTAINTY_UNIT_M if uncertainty_codes else 0
-    history = history.date_slab_faces().drop_earlier_changes(since_s)
+    history = history.date_slab_faces(_MIN_COLUMN_COUNT).drop_earlier_changes(since_s)
     is_occupied, settled_s = history.cells == CELL_OCCUPIED, history.freed_s - MIN_STABLE_S
     stacked_s = np.where(is_occupied, history.occupied_s, -np.inf)
     stacked_s = ndimage.maximum_filter(stacked_s, (1, 1, 3))
@@ -92,7 +94,8 @@ def find_changes(
     is_rim = is_occupied & ~history.mark_changed_cells()
     is_exact = errors_m < grid.cell_m / 2
     is_hole = _mark_hole_cells(is_stable & is_open, history.cells) & is_exact
-    is_filled = history.mark_filled_cells() & _mark_surveyed_cells(history) & is_exact
+    is_hole &= ~history.is_upright
+    is_filled = history.mark_filled_cells() & _mark_surveyed_cells(history)
     heights_m = grid.origin[2] + (first_cell[2] + np.arange(shape[2]) + 0.5) * grid.cell_m
     floors = np.searchsorted(layout.floor_levels_m, heights_m + _SLAB_CELLS * grid.cell_m, "right")
     floors = np.maximum(floors - 1, 0)
@@ -121,6 +124,9 @@ def find_changes(
                 yield _describe_area(layout, floor, positions, changes, history.moved_s[cells])
         elevations_m = heights_m[layers] - layout.floor_levels_m[floor]
         layers = layers[(elevations_m > grid.cell_m) & (elevations_m <= _MAX_DEBRIS_HEIGHT_M)]
+        is_filled[:, :, layers] &= is_exact[:, :, layers] | _mark_wide_columns(
+            is_filled[:, :, layers], errors_m[:, :, layers] / grid.cell_m
+        )
         # Tall debris shows only its sides, which are one column thick.
         is_side_column = is_filled[:, :, layers].sum(axis=2) >= _MIN_SIDE_LAYER_COUNT
         for cells, columns in _list_areas(is_filled, layers, is_side_column):
@@ -170,7 +176,9 @@ def _split_stacked_columns(
             set(columns[is_selected & mask])
             for mask in (z <= layer, z > layer, (z > layer) & (z <= layer + _MIN_LEVEL_GAP_CELLS))
         )
-        return len(lower & upper - bridged)
+        top, bottom = (set(columns[is_selected & (z == layer + offset)]) for offset in (0, 1))
+        count = len(lower & upper - bridged)
+        return count if count > len(top & bottom) else 0  # Those are the two faces of one slab.
 
     layer = max(np.unique(z[is_selected]).tolist(), key=count_stacked_columns, default=0)
     if count_stacked_columns(layer) < _MIN_COLUMN_COUNT:
@@ -189,13 +197,13 @@ def _describe_area(
 ) -> tuple[Change, list[tuple[int, ChangedCell]]]:
     """`positions` has the index in the grid of each cell of the area."""
     grid = layout.grid
-    column_times_s: dict[tuple[int, int], float] = {}
+    column_times_s = defaultdict[tuple[int, int], list[float]](list)
     for (x, y, _), t in zip(positions.tolist(), changed_s.tolist(), strict=True):
-        column_times_s[x, y] = min(t, column_times_s.get((x, y), math.inf))
+        column_times_s[x, y].append(round(t, 1))
     count = len(column_times_s)
-    times_s = sorted(round(t, 1) for t in column_times_s.values())
-    t = times_s[max(count - _MIN_COLUMN_COUNT, count // 2)]
-    first_t = times_s[min(_CORE.size - 1, count // 2)]
+    t = sorted(map(min, column_times_s.values()))[max(count - _MIN_COLUMN_COUNT, count // 2)]
+    # Mapping may have removed a stray cell of a column long before the column fell.
+    first_t = min(sorted(map(max, column_times_s.values()))[min(_CORE.size - 1, count // 2)], t)
     kind = _KINDS.get(int(changes[0]), "gone")
     z_m = round(grid.origin[2] + (float(np.median(positions[:, 2])) + 1) * grid.cell_m, 2)
     area_m2 = count * grid.cell_m**2
@@ -255,6 +263,20 @@ def _mark_hole_cells(is_freed: _Mask, cells: NDArray[np.uint8]) -> _Mask:
     is_inner = ndimage.minimum_filter(is_slab, (3, 3, 1), mode="constant")
     is_open = ndimage.minimum_filter(cells == CELL_FREE, (1, 1, 3), mode="constant")
     return np.asarray(is_freed & is_inner & is_open)
+
+
+def _mark_wide_columns(is_filled: _Mask, errors: NDArray[np.floating]) -> _Mask:
+    """Mark the columns in and beside filled areas that are wider than a displaced wall.
+
+    `errors` are the radii in cells. Such a wall is twice that wide, and has a cell on each side.
+    """
+    sides = np.where(is_filled, 2 * errors + 2 + 1e-6, 0).astype(int).max(axis=2, initial=0)
+    is_wide = np.zeros(sides.shape, np.bool_)
+    for side in np.unique(sides[sides > 0]).tolist():
+        is_wide |= ndimage.binary_opening(
+            (sides > 0) & (sides <= side), np.ones((side, side), bool)
+        )
+    return np.asarray(ndimage.maximum_filter(is_wide, 3)[..., None])
 
 
 def _mark_surveyed_cells(history: CellHistory) -> _Mask:

@@ -73,7 +73,11 @@ def _list_lines(content: ExportContent) -> Iterator[Line]:
         )
     for floor in content.floors:
         changes = [change for change in content.changes if change.floor == floor.index]
-        paragraphs = [describe_change(content.map, content.snapshot, change) for change in changes]
+        paragraphs = [
+            describe_change(content.map, content.snapshot, change)
+            + " That sortie did not see it. It may be older." * change.may_be_older
+            for change in changes
+        ]
         paragraphs = paragraphs or ["No change has been found."]
         if comparison:
             coverage = comparison.floors[floor.index]

@@ -44,6 +44,7 @@ function createChangeRow(change) {
     { className: "row", onclick: () => showChange(change) },
     `${KIND_LABELS[kind]}: ${formatArea(areaM2)}`,
     createElement("span", {}, `floor ${floor}, x ${x}, y ${y} · found ${formatChangeTime(change)}`),
+    change.may_be_older && createElement("span", {}, "That sortie did not see it. It may be older."),
   );
 }
 
