@@ -1,9 +1,10 @@
 """The ranked list of a map's findings, with the operators' decisions."""
 
 import math
-from collections import defaultdict
-from collections.abc import Callable, Collection, Iterator, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
+from functools import partial
 from typing import Final, NamedTuple, Protocol
 
 import numpy as np
@@ -55,6 +56,8 @@ class FindingCatalog:
         self._source, self._grid = source, source.layout.grid
         self._searches: dict[tuple[int, int], tuple[FloorPlan, NDArray[np.bool_]]] = {}
         self._voids: dict[tuple[int, int], tuple[FloorPlan, object, list[Void]]] = {}
+        self._void_ranks: dict[str, int] = {}
+        """The ids that voids have had, in the order of their first use."""
 
     def mark_searched(self, snapshot: Snapshot, plan: FloorPlan) -> NDArray[np.bool_]:
         key = plan.floor.index, plan.floor.deck
@@ -76,7 +79,7 @@ class FindingCatalog:
         if kind != "person":
             people = [entry.finding for entry in entries if entry.finding.state != "rejected"]
             voids = [void for n in floors for void in self._list_voids(snapshot, n, people)]
-            entries += _match_voids(voids, [d for d in decisions if d.value.kind == "void"])
+            entries += self._match_voids(voids, [d for d in decisions if d.value.kind == "void"])
         entries = [
             e for e in entries if kind in (None, e.finding.kind) and e.finding.floor in floors
         ]
@@ -98,6 +101,21 @@ class FindingCatalog:
 
         return list(_match_decisions(findings, ids, decisions, measure_distance))
 
+    def _match_voids(self, voids: list[Void], decisions: Sequence[Decision]) -> list[Entry]:
+        """A void keeps its first id while it covers that position, and accepts any such id."""
+        ranks, ids = self._void_ranks, [void.list_ids() for void in voids]
+        counts = Counter(void_id for own_ids in ids for void_id in own_ids)
+        ids = [{void_id for void_id in own_ids if counts[void_id] == 1} for own_ids in ids]
+        findings = []
+        for void, own_ids in zip(voids, ids, strict=True):
+            earlier_ids = (void_id for void_id in own_ids if void_id in ranks)
+            void_id = min(earlier_ids, key=ranks.__getitem__, default=void.finding.id)
+            ranks.setdefault(void_id, len(ranks))
+            own_ids.add(void_id)
+            findings.append(replace(void.finding, id=void_id))
+        measure_distance = partial(_measure_void_distance, voids)
+        return _add_suffixes(_match_decisions(findings, ids, decisions, measure_distance))
+
     def _list_voids(self, snapshot: Snapshot, index: int, people: list[Finding]) -> Iterator[Void]:
         """All space is unseen around a person who is reported ahead of the map."""
         source, find_tile = self._source, self._grid.find_nearest_tile
@@ -118,26 +136,25 @@ class FindingCatalog:
             yield from cached[2]
 
 
-def _match_voids(voids: list[Void], decisions: Sequence[Decision]) -> list[Entry]:
-    """Two voids that get one label, as a floor's and its deck's can, are told apart by a letter."""
+def _measure_void_distance(voids: list[Void], index: int, decision: Decision) -> float:
+    finding, value = voids[index].finding, decision.value
+    is_same_space = (finding.label[0], finding.floor) == (value.label[0], value.floor)
+    if not is_same_space or abs(finding.position[2] - value.position[2]) > _VOID_TOLERANCE_M:
+        return math.inf
+    return voids[index].measure_distance(value.position) / _VOID_TOLERANCE_M
 
-    def measure_distance(index: int, decision: Decision) -> float:
-        finding, value = voids[index].finding, decision.value
-        is_same_space = (finding.label[0], finding.floor) == (value.label[0], value.floor)
-        if not is_same_space or abs(finding.position[2] - value.position[2]) > _VOID_TOLERANCE_M:
-            return math.inf
-        return voids[index].measure_distance(value.position) / _VOID_TOLERANCE_M
 
-    findings = [void.finding for void in voids]
-    entries = _match_decisions(findings, [{f.id} for f in findings], decisions, measure_distance)
-    counts, unique_entries = defaultdict[str, int](int), []
+def _add_suffixes(entries: Iterable[Entry]) -> list[Entry]:
+    """Two voids that get one name, as a floor's and its deck's can, are told apart by a letter."""
+    counts, unique_entries = Counter[str](), []
     for finding, own_decisions, ids in sorted(entries, key=lambda entry: not entry.decisions):
-        counts[finding.id] += 1
-        if (count := counts[finding.id]) > 1:
-            suffix = chr(ord("a") + count - 1)
-            finding = replace(finding, id=finding.id + suffix, label=finding.label + suffix)
-            ids = {finding.id}
-        unique_entries.append(Entry(finding, own_decisions, ids))
+        names = finding.id, finding.label
+        counts.update(names)
+        void_id, label = (
+            name + chr(ord("a") + counts[name] - 1) * (counts[name] > 1) for name in names
+        )
+        ids = ids if void_id == finding.id else {void_id}
+        unique_entries.append(Entry(replace(finding, id=void_id, label=label), own_decisions, ids))
     return unique_entries
 
 

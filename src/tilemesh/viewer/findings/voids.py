@@ -8,12 +8,13 @@ from collections.abc import Iterator, Sequence
 from typing import Final, NamedTuple
 
 import numpy as np
+import shapely
 from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid, Vector
 from tilemesh.viewer.findings.records import Finding, VoidEvidence, format_location
-from tilemesh.viewer.floor_plan import FloorPlan, Space, mark_level_pixels
+from tilemesh.viewer.floor_plan import FloorPlan, Space, mark_level_pixels, mark_walkable
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.unseen_spaces import Cells, get_floor_layers
 
@@ -26,10 +27,11 @@ _MIN_AREA_M2: Final = 1.0
 _MIN_VOLUME_M3: Final = 0.75
 _GAP_M: Final = 0.5
 """Parts that are this near each other are one low space."""
-_TOUCH_M: Final = 1.0
 _REACH_M: Final = 3.0
 """An unseen space counts up to this far from its finding, and so excludes an unexplored wing."""
 _UNSEEN_HEIGHT_M: Final = 1.5
+_MAX_FINDING_HEIGHT_M: Final = 1.0
+"""Above the ground that an unseen space beside it starts from."""
 
 _Mask = NDArray[np.bool_]
 
@@ -41,6 +43,12 @@ class Void(NamedTuple):
 
     def measure_distance(self, position: Vector) -> float:
         return float(np.linalg.norm(self.points - position[:2], axis=1).min())
+
+    def list_ids(self) -> set[str]:
+        """Return the id that it would have with its centre at each of its points."""
+        letter, floor = self.finding.label[0], self.finding.floor
+        corners = np.unique(self.points.round(), axis=0).tolist()
+        return {derive_void_id(format_location(letter, floor, (x, y, 0))) for x, y in corners}
 
 
 def find_low_spaces(grid: TileGrid, plan: FloorPlan, is_searched: _Mask) -> Iterator[Void]:
@@ -69,27 +77,30 @@ def find_low_spaces(grid: TileGrid, plan: FloorPlan, is_searched: _Mask) -> Iter
 def find_unseen_spaces(
     grid: TileGrid, cells: Cells, plan: FloorPlan, neighbours: Sequence[Void]
 ) -> Iterator[Void]:
-    """Yield each space once, for the first of `neighbours` that it touches. `cells` are all."""
+    """Yield each space once, for the first of `neighbours` that it is near. `cells` are all."""
     cell_m, layers = grid.cell_m, get_floor_layers(grid, plan.floor)
-    stop = min(layers.stop, layers.start + math.ceil(_UNSEEN_HEIGHT_M / cell_m))
-    is_unseen = cells[:, :, layers.start : stop] == CELL_UNKNOWN
+    is_unseen = cells[:, :, : layers.stop] == CELL_UNKNOWN
     margin = math.ceil(_REACH_M / cell_m)
     for neighbour in neighbours:
         columns = ((neighbour.points - grid.origin[:2]) // cell_m).astype(int)
         columns = columns.clip(0, np.subtract(cells.shape[:2], 1))
         low = (columns.min(axis=0) - margin).clip(0)
+        z_m = neighbour.finding.position[2]
+        ground_m = min(z_m, max(plan.floor.level_m, z_m - _MAX_FINDING_HEIGHT_M))
+        first = max(round((ground_m - grid.origin[2]) / cell_m), layers.start)
         window = is_unseen[tuple(map(slice, low, columns.max(axis=0) + margin + 1))]
+        window = window[:, :, first : first + math.ceil(_UNSEEN_HEIGHT_M / cell_m)]
         is_outside = np.ones(window.shape[:2], np.bool_)
         is_outside[tuple((columns - low).T)] = False
         distances_m = ndimage.distance_transform_edt(is_outside, cell_m)
         labels = ndimage.label(window & (distances_m <= _REACH_M)[:, :, None])[0]
         for x, y, z in ndimage.value_indices(labels, ignore_value=0).values():
-            if len(x) * cell_m**3 < _MIN_VOLUME_M3 or distances_m[x, y].min() > _TOUCH_M:
+            if len(x) * cell_m**3 < _MIN_VOLUME_M3:
                 continue
             window[x, y, z] = False
             indices = np.unique(np.column_stack([x, y]), axis=0) + low
             points = grid.origin[:2] + (indices + 0.5) * cell_m
-            z_m = grid.origin[2] + (layers.start + z.min() + 0.5) * cell_m
+            z_m = grid.origin[2] + (first + z.min() + 0.5) * cell_m
             position = _round_vector(*points[_find_central_index(points)], z_m)
             size_m = _round_vector(*_measure_sides(points, cell_m), (np.ptp(z) + 1) * cell_m)
             label = neighbour.finding.label
@@ -97,6 +108,10 @@ def find_unseen_spaces(
             evidence = VoidEvidence("unseen", area_m2, volume_m3, 0.0, label)
             summary = f"Unseen space of {_format_size(size_m)} beside {label}. It may be solid."
             yield Void(_create_finding(grid, plan, position, size_m, summary, evidence), points)
+
+
+def derive_void_id(label: str) -> str:
+    return f"void-{label.lower()}"
 
 
 def _create_finding(
@@ -108,28 +123,41 @@ def _create_finding(
     evidence: VoidEvidence,
 ) -> Finding:
     label = format_location("V" if evidence.space == "low" else "U", plan.floor.index, position)
-    approach = _find_approach(grid, plan, position)
+    is_passable = mark_walkable(plan.spaces)
+    if evidence.space == "unseen":
+        is_passable |= plan.spaces == Space.UNKNOWN
+    approach = _find_approach(grid, plan, position, is_passable)
+    if approach is None:
+        approach = _find_approach(grid, plan, position, np.ones_like(is_passable)) or position
+        summary += " No way in is mapped: its route may end behind a wall."
     arguments = plan.floor.index, position, approach, summary, evidence
-    return Finding(f"void-{label.lower()}", label, "void", *arguments, size_m=size_m)
+    return Finding(derive_void_id(label), label, "void", *arguments, size_m=size_m)
 
 
-def _find_approach(grid: TileGrid, plan: FloorPlan, position: Vector) -> Vector:
-    """Return the nearest free floor of a person's width, or else `position`."""
+def _find_approach(
+    grid: TileGrid, plan: FloorPlan, position: Vector, is_passable: _Mask
+) -> Vector | None:
+    """Return the free floor of a person's width to which the way over `is_passable` is shortest."""
     center = (np.subtract(position, grid.origin)[:2] // plan.pixel_m).astype(int)
     low = (center - (radius := math.ceil(2 * _REACH_M / plan.pixel_m))).clip(0)
-    is_free = plan.spaces[tuple(map(slice, low, center + radius + 1))] == Space.FREE
-    pixels = np.argwhere(ndimage.minimum_filter(is_free, 2 * PIXELS_PER_CELL + 1)) + low
-    if not len(pixels):
-        return position
-    pixel = pixels[np.square(pixels - center).sum(axis=1).argmin()]
-    z_m = plan.floor.level_m + plan.elevation_m[tuple(pixel)]
-    return _round_vector(*(grid.origin[:2] + (pixel + 0.5) * plan.pixel_m), z_m)
+    window = tuple(map(slice, low, center + radius + 1))
+    is_goal = ndimage.minimum_filter(plan.spaces[window] == Space.FREE, 2 * PIXELS_PER_CELL + 1)
+    is_reached = np.zeros_like(is_goal)
+    is_reached[tuple(center - low)] = True
+    for _ in range(2 * radius):
+        if len(pixels := np.argwhere(is_reached & is_goal) + low):
+            pixel = pixels[np.square(pixels - center).sum(axis=1).argmin()]
+            z_m = plan.floor.level_m + plan.elevation_m[tuple(pixel)]
+            return _round_vector(*(grid.origin[:2] + (pixel + 0.5) * plan.pixel_m), z_m)
+        is_reached = ndimage.binary_dilation(is_reached, mask=is_passable[window])
+    return None
 
 
 def _measure_sides(points: NDArray[np.float64], step_m: float) -> list[float]:
-    """Return the extents along the two principal axes, the longer first."""
-    axes = np.linalg.eigh(np.cov(points.T, bias=True))[1]
-    return sorted((np.ptp(points @ axes, axis=0) + step_m).tolist(), reverse=True)
+    """Return the sides of the smallest rectangle around the squares at `points`, longer first."""
+    outline = shapely.MultiPoint(points).convex_hull.buffer(step_m / 2)
+    corners = shapely.get_coordinates(shapely.oriented_envelope(outline))
+    return sorted(np.linalg.norm(np.diff(corners[:3], axis=0), axis=1).tolist(), reverse=True)
 
 
 def _find_central_index(points: NDArray[np.float64]) -> int:
