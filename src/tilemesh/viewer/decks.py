@@ -1,7 +1,7 @@
-"""Finds the mezzanines and half levels that lie between a mission's floor levels.
+"""Finds the mezzanines and half levels that lie between or below a mission's floor levels.
 
 A plan has one surface for each position, so each such deck needs a plan of its own. It keeps the
-index of the floor below it, by which markers and the swarm's reports name it.
+index of the floor below it, or else of the lowest, by which markers and reports name it.
 """
 
 import math
@@ -53,15 +53,19 @@ def find_decks(
     for min_distance_m in _MIN_DECK_DISTANCES_M:
         plans += [compute_floor_plan(volume, replace(floor, level_m=z_m)) for z_m in levels_m]
         for _, level_m in sorted(_iterate_level_surfaces(volume, plans, is_gone), reverse=True):
-            is_between = min(level_m - floor.level_m, floor.top_m - level_m) >= MIN_FLOOR_DISTANCE_M
-            if is_between and all(abs(level_m - other) >= min_distance_m for other in levels_m):
+            distance_m = min(abs(level_m - floor.level_m), floor.top_m - level_m)
+            is_apart = distance_m >= MIN_FLOOR_DISTANCE_M and (
+                level_m > floor.level_m or not floor.index
+            )
+            if is_apart and all(abs(level_m - other) >= min_distance_m for other in levels_m):
                 levels_m.append(level_m)
         if not levels_m:
             break
         is_gone[:] = False  # No plan shows those cells, so they would be found again.
+    sunken_count = sum(level_m < floor.level_m for level_m in levels_m)
     return [
-        replace(floor, level_m=level_m, deck=index + 1)
-        for index, level_m in enumerate(sorted(levels_m))
+        replace(floor, level_m=level_m, deck=index + (index >= 0))
+        for index, level_m in enumerate(sorted(levels_m), -sunken_count)
     ]
 
 
@@ -87,7 +91,11 @@ def _iterate_level_surfaces(
     )
     size, min_count = round(_WINDOW_M / pixel_m) | 1, _MIN_AREA_M2 / pixel_m**2
     lower_m = np.full(plans[0].spaces.shape, np.nan)
-    for layer in range(max(math.floor(first), 0), math.ceil(stop)):
+    sunken_stop = first - 2 * MIN_FLOOR_DISTANCE_M / grid.cell_m if floor.index == 0 else 0
+    for layer in range(math.ceil(stop)):
+        if sunken_stop <= layer < math.floor(first):
+            lower_m = np.full_like(lower_m, np.nan)
+            continue
         upper_m = np.maximum.reduce([_measure_hidden_tops(volume, plan, layer) for plan in plans])
         tops_m, lower_m = np.fmax(lower_m, upper_m), upper_m  # A deck can straddle two layers.
         is_top = np.isfinite(tops_m)

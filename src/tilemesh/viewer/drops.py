@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from scipy import ndimage
 
 from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compile_kernel
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.raster_filters import list_window
 from tilemesh.viewer.tile_geometry import CROSSING_STEPS, FLOOR, IS_UNDERSIDE, WALL_BOTTOM
@@ -198,7 +199,21 @@ def mark_rims(
     return marks
 
 
-def mark_bottomless_holes(
+def add_bottomless_holes(
+    verdicts: NDArray[np.uint8],
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    level: float,
+    cell_m: float,
+) -> None:
+    """Give `Verdict.DROP` to the holes of a floor at `level` whose depth the grid cannot hold.
+
+    With `is_drop`, these verdicts are all the drops of a plan and of a route.
+    """
+    verdicts[_mark_bottomless_holes(cells, crossings, level, cell_m), 0] = Verdict.DROP
+
+
+def _mark_bottomless_holes(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, cell_m: float
 ) -> NDArray[np.bool_]:
     """Mark the holes of a floor whose `level` lies in the lowest layer of the grid.

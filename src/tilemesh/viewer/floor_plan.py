@@ -24,7 +24,7 @@ from tilemesh.model.verification.layer import (
     mark_verified,
 )
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED, TileGrid
-from tilemesh.viewer.drops import MIN_DROP_M, mark_bottomless_holes, mark_rims, open_shafts
+from tilemesh.viewer.drops import MIN_DROP_M, add_bottomless_holes, mark_rims, open_shafts
 from tilemesh.viewer.floors import Floor, find_tile_range, list_layer_tiles
 from tilemesh.viewer.raster_filters import filter_maximum, filter_minimum
 from tilemesh.viewer.tile_geometry import (
@@ -173,6 +173,7 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     is_parapet = (spaces == Space.HOLE) & _mark_walls(cells, crossings, level, cell_m)
     layer_verdicts = volume.compute_verdicts(window)
+    add_bottomless_holes(layer_verdicts, cells, crossings, level, cell_m)
     _mark_drops(spaces, elevation, cells, crossings, layer_verdicts, level, cell_m)
     spaces[is_parapet & (spaces == Space.UNKNOWN)] = Space.BLOCKED
     _block_obstacles(spaces, elevation, obstacle)
@@ -283,7 +284,6 @@ def _mark_drops(
     rises_m = (elevation - (decks - level) * cell_m).astype(np.float32)
     is_gap = (spaces == Space.UNKNOWN) & ~(rises_m >= -MIN_DROP_M)
     is_shaft = ndimage.binary_dilation(is_drop & is_gap, _NEIGHBORS, _RIM_PIXELS, mask=is_gap)
-    is_shaft |= is_gap & mark_bottomless_holes(cells, crossings, level, cell_m)
     is_shaft |= (is_gap | is_walkable) & (find_verdicts(verdicts, decks, cell_m) == Verdict.DROP)
     spaces[is_shaft] = Space.HOLE
     is_rim |= ndimage.binary_dilation(spaces == Space.HOLE, _NEIGHBORS)

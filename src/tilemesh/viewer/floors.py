@@ -26,7 +26,9 @@ class Floor:
     lower_level_m: float = math.inf
     """The previous floor's level, if there is one."""
     deck: int = 0
-    """Counts from 1 the mezzanines and half levels of floor `index`; 0 is the floor itself."""
+    """Counts from 1 the mezzanines and half levels of floor `index`; 0 is the floor itself.
+
+    Those under the lowest floor count down from -1."""
 
 
 def list_floors(layout: MapLayout) -> list[Floor]:

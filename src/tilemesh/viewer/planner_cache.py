@@ -25,16 +25,20 @@ class PlannerCache:
     """Thread-safe."""
 
     def __init__(
-        self, read_snapshot: Callable[[], Snapshot], copy_volume: Callable[[Snapshot], Volume]
+        self,
+        read_snapshot: Callable[[], Snapshot],
+        copy_volume: Callable[[Snapshot], Volume],
+        ground_level_m: float,
     ) -> None:
         self._read_snapshot, self._copy_volume = read_snapshot, copy_volume
+        self._ground_level_m = ground_level_m
         self._planners = SharedCache[RoutePlanner](_CACHED_PLANNER_COUNT)
         self._get_builds = functools.lru_cache(_CACHED_PLANNER_COUNT)(lambda _: _Builds())
 
     def get_planner(self, snapshot: Snapshot, body: BodySize) -> RoutePlanner:
         key = body, snapshot.views, snapshot.radius_codes
         return self._planners.get_value(
-            None, key, lambda: RoutePlanner(self._copy_volume(snapshot), body)
+            None, key, lambda: RoutePlanner(self._copy_volume(snapshot), body, self._ground_level_m)
         )
 
     def share_snapshot(self, snapshot: Snapshot, body: BodySize) -> Snapshot:

@@ -12,9 +12,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compile_kernel
+from tilemesh.model.verification.layer import Verdict
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.drops import is_drop
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
+from tilemesh.viewer.verification import find_verdict
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
     MIN_LOW_BARRIER_M,
@@ -436,7 +438,10 @@ def _unlink_low_openings(
 
 @compile_kernel(nogil=True)
 def mark_drop_edges(
-    graph: RouteGraph, cells: NDArray[np.uint8], crossings: NDArray[np.uint8]
+    graph: RouteGraph,
+    cells: NDArray[np.uint8],
+    crossings: NDArray[np.uint8],
+    verdicts: NDArray[np.uint8],
 ) -> NDArray[np.uint8]:
     """Set bit m of a person's node if the pixel at move m is a drop, or lies above free space."""
     floors, links, cell_m = graph.floors, graph.links, graph.spacing_m * PIXELS_PER_CELL
@@ -445,7 +450,7 @@ def mark_drop_edges(
         for move in range(0 if math.isnan(floors[x, y, z]) else UP):
             if links[x, y, z, move] == NO_LINK:
                 floor_m = float(floors[x, y, z])
-                is_edge = _is_drop_edge(cells, crossings, x, y, move, floor_m, cell_m)
+                is_edge = _is_drop_edge(cells, crossings, verdicts, x, y, move, floor_m, cell_m)
                 edges[x, y, z] |= is_edge << move
     return edges
 
@@ -454,6 +459,7 @@ def mark_drop_edges(
 def _is_drop_edge(
     cells: NDArray[np.uint8],
     crossings: NDArray[np.uint8],
+    verdicts: NDArray[np.uint8],
     x: int,
     y: int,
     move: int,
@@ -463,7 +469,10 @@ def _is_drop_edge(
     i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
     if not (0 <= i < cells.shape[0] and 0 <= j < cells.shape[1]):
         return False
-    if is_drop(cells, crossings, i, j, floor_m / cell_m, cell_m):
+    floor = floor_m / cell_m
+    if find_verdict(verdicts, i, j, floor, cell_m) == Verdict.DROP.value:
+        return True
+    if is_drop(cells, crossings, i, j, floor, cell_m):
         return True
     column = cells[i, j]
     layer = min(int(floor_m / cell_m) + 1, len(column) - 1)

@@ -15,8 +15,8 @@ from scipy import ndimage
 from scipy.spatial import KDTree
 
 from tilemesh.model.verification.layer import LAYER_BIAS_CELLS, STOOPED_HEADROOM_M, Verdict
-from tilemesh.protocol.geometry import CELL_FREE, Vector
-from tilemesh.viewer.drops import open_shafts
+from tilemesh.protocol.geometry import Vector
+from tilemesh.viewer.drops import add_bottomless_holes, open_shafts
 from tilemesh.viewer.floor_plan import (
     HEADROOM_ERROR_M,
     UNEVEN_ERROR_M,
@@ -44,7 +44,7 @@ from tilemesh.viewer.route_graph import (
 )
 from tilemesh.viewer.route_search import COST_PER_MOVE, search_paths
 from tilemesh.viewer.route_stretches import Stretch, list_stretches, measure_length
-from tilemesh.viewer.tile_geometry import CROSSING_CHANNELS, PIXELS_PER_CELL
+from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.verification import find_verdicts, mark_verified_height
 from tilemesh.viewer.volume import Volume, close_barriers, compute_flight_cells, refine_cells
 
@@ -165,6 +165,8 @@ class Route:
     unverified_stretches: list[Stretch] = field(default_factory=list)
     """Where the body is not wholly on verified floor. A drone's route is one such stretch."""
     unverified_tiles: list[int] = field(default_factory=list)
+    unverifiable_m: float = 0.0
+    """The unverified length on steps or rubble or beside a drop, which scouts seldom verify."""
     drop_stretches: list[Stretch] = field(default_factory=list)
     """Where a person's centre may be within 0.5 m of a known drop."""
     hazard_stretches: list[Stretch] = field(default_factory=list)
@@ -183,33 +185,16 @@ class _Query:
     """The height of a target off the plan's surface, from which no slab may separate a goal."""
 
 
-def load_route_kernels() -> None:
-    """Compile the kernels, or load them from Numba's cache, by routing through a single cell."""
-    cells = np.full((1, 1, 1), CELL_FREE, np.uint8)
-    crossings = np.zeros((PIXELS_PER_CELL, PIXELS_PER_CELL, 1, len(CROSSING_CHANNELS)), np.uint8)
-    pixels = refine_cells(cells, crossings)
-    graph = build_graph(pixels, crossings, 1.0, 1.0, is_walking=True)
-    mark_bridges(graph, mark_drop_edges(graph, pixels, crossings), 1.0)
-    mark_squeezes(graph, cells, Footprint(1, 0), 1.0)
-    weigh_edge_extensions(graph, 1)
-    select_nodes(graph, dilate_nodes(graph.is_rough, graph.links))
-    graph = build_graph(cells, crossings, 1.0, 1.0, is_walking=False)
-    nodes, footprint = np.zeros(1, np.int64), Footprint(1, 0)
-    is_open = mark_anchors(graph, footprint, np.ones((1, 1), bool))
-    search_paths(graph, footprint, nodes, nodes, is_open, np.zeros(1, np.uint16), is_open)
-    measure_body(graph, 0, 0, 0, footprint)
-    measure_chord(graph, 0, 0, 0)
-
-
 class RoutePlanner:
     """Thread-safe. The volume must not change while the planner is in use."""
 
-    def __init__(self, volume: Volume, body: BodySize) -> None:
+    def __init__(self, volume: Volume, body: BodySize, ground_level_m: float = math.inf) -> None:
+        """`ground_level_m` is the level of the lowest floor."""
         self._grid, self._cells, self._body = volume.grid, volume.cells, body
         cell_m, is_walking = float(self._grid.cell_m), body.traveler == "person"
         self._refined = cells = refine_cells(volume.cells, volume.crossings)
-        verdicts = volume.compute_verdicts()
-        close_barriers(cells, verdicts, cell_m)
+        layer_verdicts = volume.compute_verdicts()
+        close_barriers(cells, layer_verdicts, cell_m)
         if is_walking:
             crossings = open_shafts(cells, volume.crossings, cell_m)
         else:
@@ -220,34 +205,31 @@ class RoutePlanner:
             max(1, math.ceil(body.width_m / graph.spacing_m - 1e-6))
         )
         self._hazard_radius_m = HAZARD_RADIUS_M + self._footprint.span * graph.spacing_m / 2
-        self._is_ledge = np.zeros(graph.sizes.size, bool)
+        self._is_ledge, self._is_rough = np.zeros((2, graph.sizes.size), bool)
         self._penalties = np.zeros(graph.sizes.size, np.uint16)
         self._verified_planner: RoutePlanner | None = None
         """The same for a person on verified floor alone."""
         self._verified_height_m = 0.0
         if is_walking:
             self._height_offset_m = 0.0
-            verdicts = find_verdicts(verdicts, graph.floors / cell_m, cell_m)
+            level = (ground_level_m - self._grid.origin[2]) / cell_m
+            add_bottomless_holes(layer_verdicts, cells, crossings, level, cell_m)
+            verdicts = find_verdicts(layer_verdicts, graph.floors / cell_m, cell_m)
             is_low, headrooms = verdicts == Verdict.LOW, graph.headrooms
             headrooms[is_low] = headrooms[is_low].clip(max=STOOPED_HEADROOM_M + HEADROOM_ERROR_M)
             headrooms[verdicts == Verdict.UNEVEN] -= UNEVEN_ERROR_M
-            self._weigh_ground(cells, crossings, verdicts == Verdict.DROP)
+            if (is_drop := verdicts == Verdict.DROP).any():
+                self._graph = select_nodes(graph, ~is_drop)
+            self._weigh_ground(mark_drop_edges(self._graph, cells, crossings, layer_verdicts))
             self._weigh_verdicts(verdicts)
         else:
             self._height_offset_m = math.ceil(body.height_m / cell_m - 1e-6) * cell_m / 2
         self._is_open = _mark_all_anchors(self._graph, self._footprint)
 
-    def _weigh_ground(
-        self, cells: NDArray[np.uint8], crossings: NDArray[np.uint8], is_drop: NDArray[np.bool_]
-    ) -> None:
-        """Close each narrow bridge between two drops, and set `_is_ledge` and `_penalties`.
-
-        `is_drop` marks the nodes of mapped floor that a scout has seen through.
-        """
-        is_rim = dilate_nodes(is_drop, self._graph.links)
-        self._graph = graph = select_nodes(self._graph, ~is_drop) if is_drop.any() else self._graph
-        side = self._footprint.side
-        is_node, edges = graph.sizes > 0, mark_drop_edges(graph, cells, crossings)
+    def _weigh_ground(self, edges: NDArray[np.uint8]) -> None:
+        """Close each narrow bridge between two drops, and set `_is_ledge` and `_penalties`."""
+        graph, side = self._graph, self._footprint.side
+        is_node = graph.sizes > 0
         if not self._body.crosses_bridges:
             is_wide = is_node & ~mark_bridges(graph, edges, _CLOSED_BRIDGE_M)
             for _ in range(round(_MAX_NOTCH_M / 2 / graph.spacing_m)):
@@ -256,12 +238,12 @@ class RoutePlanner:
             self._graph = graph = graph._replace(sizes=measure_squares(is_node, graph.links))
         is_inner = is_node & ~mark_bridges(graph, edges, _FLAGGED_BRIDGE_M) & (edges == 0)
         is_at_edge = measure_squares(is_inner, graph.links).ravel() < side
-        is_margin = (edges > 0) | is_rim
+        is_margin = edges > 0
         for _ in range(math.ceil(_LEDGE_DISTANCE_M / graph.spacing_m - side / 2 - 1e-6)):
             is_margin = dilate_nodes(is_margin, graph.links)
         self._is_ledge = measure_squares(is_inner & ~is_margin, graph.links).ravel() < side
-        flat_sizes = measure_squares(is_node & ~graph.is_rough, graph.links).ravel()
-        self._penalties[flat_sizes < side] = _ROUGH_PENALTY
+        self._is_rough = measure_squares(is_node & ~graph.is_rough, graph.links).ravel() < side
+        self._penalties[self._is_rough] = _ROUGH_PENALTY
         is_squeeze = mark_squeezes(graph, self._cells, self._footprint, self._body.height_m)
         self._penalties[is_squeeze.ravel()] = _SQUEEZE_PENALTY
         self._penalties[self._is_ledge] += _MARGIN_PENALTY
@@ -323,6 +305,9 @@ class RoutePlanner:
         is_exposed = {
             key: self._is_near_hazard(exposed_m, headrooms_m, hazards[key]) for key in hazards
         }
+        rough_stretches = list_stretches(
+            points, is_unverified & (self._is_rough[path] | self._is_ledge[path])
+        )
         return Route(
             points=points,
             length_m=measure_length(points),
@@ -333,6 +318,7 @@ class RoutePlanner:
             is_verified=not is_unverified.any(),
             unverified_stretches=list_stretches(points, is_unverified),
             unverified_tiles=self._list_floor_tiles(exposed_m[:-1][is_unverified]),
+            unverifiable_m=round(sum(stretch.length_m for stretch in rough_stretches), 2),
             drop_stretches=list_stretches(points, self._is_ledge[path]),
             hazard_stretches=list_stretches(points, penalties[path] == _HAZARD_PENALTY),
         )

@@ -97,7 +97,9 @@ class TabletMap:
         self._progress = SharedCache[Progress](_CACHED_STATES_PER_FLOOR)
         self._interiors = SharedCache[Interior](_CACHED_STATES_PER_FLOOR)
         self._trust: tuple[Snapshot, FreshnessReport] | None = None
-        self.planners = PlannerCache(self.archive.read_snapshot, self._copy_volume)
+        self.planners = PlannerCache(
+            self.archive.read_snapshot, self._copy_volume, self.floors[0].level_m
+        )
         self._reachable_floors = SharedCache[list[int]](1)
 
     def get_floor(self, index: int) -> Floor:
@@ -170,12 +172,15 @@ class TabletMap:
         deck = min(decks, key=lambda deck: abs(deck.level_m - level_m))
         if abs(deck.level_m - level_m) <= _DECK_TOLERANCE_M:
             return deck
-        if not floor.level_m < level_m < floor.top_m:
+        bottom_m = floor.level_m if floor.index else self.grid.origin[2]
+        if not bottom_m < level_m < floor.top_m:
             raise ValueError(
                 f"z = {level_m:g} m is outside floor {floor.index} "
-                f"({floor.level_m:g} to {floor.top_m:g} m)"
+                f"({bottom_m:g} to {floor.top_m:g} m)"
             )
-        return replace(floor, level_m=level_m, deck=len(decks))
+        return replace(
+            floor, level_m=level_m, deck=len(decks) * (1 if level_m > floor.level_m else -1)
+        )
 
     def select_plan(self, snapshot: Snapshot, floor: Floor, z_m: float | None) -> FloorPlan:
         """Return the plan of the nearest deck of `floor` at or below `z_m`, or else its own."""

@@ -38,7 +38,7 @@ from tilemesh.viewer.tile_geometry import (
     TILE_CROSSINGS,
     TileGeometry,
 )
-from tilemesh.viewer.verification import limit_verdicts
+from tilemesh.viewer.verification import limit_verdicts, unverify_buried_floor
 
 MAX_CLIMB_M: Final = 0.45
 """The highest step or obstacle on a person's route."""
@@ -75,13 +75,17 @@ class Volume:
         return volume
 
     def compute_verdicts(self, layers: slice = slice(None)) -> NDArray[np.uint8]:
-        """Return the verdicts in `layers`, less what the uncertainty of poses may have moved."""
+        """Return the verdicts in `layers`, less what debris covers or a pose's error has moved."""
         grid, pixel_m = self.grid, self.grid.cell_m / PIXELS_PER_CELL
         codes = np.frombuffer(self.radius_codes.ljust(grid.tile_count, b"\0"), np.uint8)
         excess_m = (codes * UNCERTAINTY_UNIT_M - BASE_UNCERTAINTY_M - 1e-6).clip(0)
         margins = np.ceil(excess_m / pixel_m).clip(max=255).astype(np.uint8)
         margins = margins.reshape(grid.shape[::-1]).T.repeat(TILE_CELLS[2], 2)[:, :, layers]
-        return limit_verdicts(*map(np.ascontiguousarray, (self.verdicts[:, :, layers], margins)))
+        verdicts = self.verdicts[:, :, layers].copy()
+        unverify_buried_floor(
+            verdicts, np.ascontiguousarray(self.crossings[:, :, layers]), float(grid.cell_m)
+        )
+        return limit_verdicts(verdicts, np.ascontiguousarray(margins))
 
     def update_tiles(self, snapshot: Snapshot, tiles: Iterable[int]) -> None:
         """Make `tiles` equal to their content in `snapshot`."""

@@ -426,3 +426,15 @@ def test_floor_is_not_complete_before_its_mezzanine():
     building = BoxMap(openings=[(0, 0, 4, 12)])
     building.erase_box((8, 0, 3), (12, 12, 6))
     assert not measure_progress(building.volume, HALL).is_complete
+
+
+def test_deck_below_the_lowest_level_has_a_plan():
+    building = BoxMap(openings=[(6, 0, 12, 12)])
+    ground = Floor(0, 3.0, 6.0, range(0))
+    plans = compute_plans(building, ground)
+    assert [(plan.floor.deck, plan.floor.level_m) for plan in plans] == [
+        (0, 3),
+        (-1, pytest.approx(0.15, abs=0.06)),
+    ]
+    assert list_walkable_heights(plans, (40, 20)) == pytest.approx([0.15], abs=0.01)
+    assert len(compute_plans(building, FLOORS[1])) == 1

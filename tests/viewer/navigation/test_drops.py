@@ -3,11 +3,12 @@
 import numpy as np
 import pytest
 
-from testbed.viewer.box_maps import PERSON, BoxMap
+from testbed.viewer.box_maps import ENTRANCE, PERSON, BoxMap
 from tilemesh.protocol.geometry import CELL_FREE
 from tilemesh.viewer.floor_plan import WALKABLE_SPACES, Space, compute_floor_plan
 from tilemesh.viewer.floors import Floor
 from tilemesh.viewer.measurement import resolve_end
+from tilemesh.viewer.routing import RoutePlanner
 
 
 def build_shaft(open_pixels, has_wall=True):
@@ -108,6 +109,20 @@ def test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red(size_m, has_edge, spac
             building.add_face((u + 0.25, 5, -0.1), (u, 5, -0.1), (u, 5, 0.1))
     plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
     assert (plan.spaces[hole] == space).all()
+
+
+def test_route_beside_a_red_hole_at_the_bottom_of_the_grid_is_flagged():
+    building = BoxMap(origin_z=-0.25)
+    building.volume.crossings[20:22, 20:22, 0] = 0
+    for u in (5, 5.25):
+        building.add_face((5, u, -0.1), (5, u + 0.25, -0.1), (5, u, 0.1))
+        building.add_face((u + 0.25, 5, -0.1), (u, 5, -0.1), (u, 5, 0.1))
+    building.add_box((4, 0, 0.3), (7, 4.5, 2.9))
+    building.add_box((4, 6, 0.3), (7, 12, 2.9))
+    plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
+    assert (plan.spaces[20:22, 20:22] == Space.HOLE).all()
+    route = RoutePlanner(building.volume, PERSON, 0.15).find_route(ENTRANCE, plan, 10, 6, {})
+    assert route.drop_stretches
 
 
 def test_unseen_ground_around_a_building_at_the_bottom_of_the_grid_is_not_red():

@@ -158,3 +158,35 @@ def test_pose_uncertainty_shrinks_the_verified_floor_of_its_tile(radius_code, ma
     is_verified = building.compute_plan(0).is_verified
     assert np.flatnonzero(~is_verified[:, 24]).tolist() == list(range(24 - margin, 25 + margin))
     assert np.flatnonzero(~is_verified[:, 8]).tolist() == [24]
+
+
+@pytest.mark.parametrize("top_m", [0.55, 0.7])
+def test_fallen_slab_does_not_inherit_the_verdict_of_the_floor_under_it(top_m):
+    building = BoxMap().verify_floor()
+    building.add_box((4, 4, 0.15), (8, 8, top_m))
+    building.volume.crossings[16:32, 16:32, 0] = building.volume.crossings[0, 0, 0]
+    for step, height_m in enumerate((0.3, 0.45)):  # Rubble leads up to it.
+        building.add_box((3 + step / 2, 5, 0), (3.5 + step / 2, 7, height_m))
+    is_verified = building.compute_plan(0).is_verified
+    assert not is_verified[15:33, 15:33].any()
+    assert is_verified[34:].all()
+    route = building.find_route(PERSON, 0, 6, 6)
+    assert route.unverified_stretches[-1].last_index == len(route.points) - 1
+
+
+def test_route_is_flagged_beside_a_drop_verdict_on_a_pixel_without_floor():
+    building = BoxMap()
+    building.volume.crossings[20:22, 20:22, 0] = 0
+    building.volume.verdicts[20:22, 20:22, 0] = Verdict.DROP
+    building.add_box((4, 0, 0), (7, 5, 2.9))
+    building.add_box((4, 6.25, 0), (7, 12, 2.9))
+    assert building.get_space(0, 5.25, 5.25) == Space.HOLE
+    assert building.find_route(PERSON, 0, 10, 6).drop_stretches
+
+
+def test_route_names_the_unverified_length_that_is_on_steps():
+    building = BoxMap(openings=[(2, 7, 9.5, 11)])
+    assert building.find_route(PERSON, 0, 11, 1.25).unverifiable_m == 0
+    building.add_stairs(2, 7, 11)
+    route = building.find_route(PERSON, 1, 11, 9)
+    assert 7.5 <= route.unverifiable_m < route.length_m - 4

@@ -91,3 +91,21 @@ def test_segments_name_no_floor_to_which_the_route_does_not_lead(tablet):
 def test_request_for_no_tile_of_the_grid_is_refused(tablet, tiles):
     url = f"{tablet.url}api/verification-request"
     assert tablet.context.request.put(url, data={"tiles": tiles}).status in (400, 422)
+
+
+def test_card_says_what_may_not_fit_and_what_scouts_cannot_verify(swarm, tablet):
+    def narrow_route(request):
+        route = request.fetch().json()
+        tightest = route["tightest"] | {"width_m": 0.25}
+        stretch = {"first_index": 0, "last_index": 1, "length_m": 4}
+        keys = {"is_verified": False, "unverified_stretches": [stretch], "unverifiable_m": 4}
+        request.fulfill(json=route | keys | {"tightest": tightest, "unverified_tiles": [0]})
+
+    advance_mission(swarm, tablet, max(swarm.t, START_S))
+    tablet.page.route("**/api/route?*", narrow_route)
+    tablet.context.request.put(f"{tablet.url}api/verification-request", data={"tiles": [0]})
+    panel = request_route(tablet)
+    expect(panel).to_contain_text("It may not fit: only 0.2 m of width")
+    expect(panel).to_contain_text("which scouts seldom verify")
+    expect(panel).to_contain_text("Requested at")
+    expect(panel).not_to_contain_text("Send scouts")

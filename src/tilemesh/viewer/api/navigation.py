@@ -103,6 +103,8 @@ class RouteAnswer(ApiModel):
     """Where the floor is only mapped: a small hole or a thin bar may be missing there."""
     unverified_tiles: list[int]
     """Their tiles, for `PUT /api/verification-request`."""
+    unverifiable_m: float
+    """The part of their length on steps or rubble or beside a drop, which scouts seldom verify."""
     drop_stretches: list[Stretch]
     """Where a person's centre may be within 0.5 m of a known drop."""
     hazard_stretches: list[Stretch]

@@ -286,7 +286,7 @@ def get_floor_stem(content: ExportContent, path: Path, floor: Floor) -> str:
     A floor's mezzanines and half levels add their height above it, as in `_deck_150cm`.
     """
     stem = path.stem + f"_floor{floor.index:02d}" * (floor.index != content.floors[0].index)
-    return stem + f"_deck_{100 * measure_deck_height(content, floor):.0f}cm" * (floor.deck > 0)
+    return stem + f"_deck_{100 * measure_deck_height(content, floor):.0f}cm" * (floor.deck != 0)
 
 
 def _compute_boundary(lower: FloorPlan, upper: FloorPlan) -> NDArray[np.float64]:

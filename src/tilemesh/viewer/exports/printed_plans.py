@@ -101,7 +101,7 @@ def write_pdf(content: ExportContent, path: Path) -> None:
         )
         for floor in content.floors_and_decks:
             height_m = floor.level_m - content.map.floors[floor.index].level_m
-            title = f"Floor {floor.index}" + f", deck at +{height_m:.1f} m" * (floor.deck > 0)
+            title = f"Floor {floor.index}" + f", deck at {height_m:+.1f} m" * (floor.deck != 0)
             page = Page(size_pt, title, next(footers))
             for line in _describe_sheet(content, floor, scale):
                 page.write_line(line)

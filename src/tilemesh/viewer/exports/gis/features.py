@@ -85,7 +85,7 @@ def list_layers(content: ExportContent) -> list[Layer]:
             )
         for feature in features:
             feature.properties.update(floor=floor.index, level_m=round(floor.level_m, 2))
-        deck = f", deck at +{floor.level_m - base.level_m:.1f} m" * (floor.deck > 0)
+        deck = f", deck at {floor.level_m - base.level_m:+.1f} m" * (floor.deck != 0)
         warnings = list_floor_warnings(tablet_map, snapshot, base)
         layers.append(Layer(floor, f"Floor {floor.index}{deck}", warnings, features))
     return layers

@@ -96,7 +96,12 @@ export function readPixel(plan, [x, y]) {
 
 /** Returns whether `plan` is of a mezzanine or half level, which need not be mapped. */
 export function isDeckPlan(plan) {
-  return Boolean(plan) && plan.level_m > state.layout.floors[plan.floor].level_m + LEVEL_TOLERANCE_M;
+  return Boolean(plan) && isDeckLevel(plan.floor, plan.level_m);
+}
+
+/** A deck of the lowest floor may lie below that floor's level. */
+export function isDeckLevel(floor, levelM) {
+  return Math.abs(levelM - state.layout.floors[floor].level_m) > LEVEL_TOLERANCE_M;
 }
 
 /** Returns the ascending levels of the decks of `plan`'s floor, including that of `plan`. */
@@ -109,7 +114,10 @@ export function listDeckLevels(plan) {
 /** Returns the level of the nearest deck of `plan`'s floor at or below `z`, or null. */
 export function findDeckLevel(plan, z) {
   const levelsM = listDeckLevels(plan).filter((levelM) => levelM <= z + LEVEL_TOLERANCE_M);
-  return levelsM.sort((a, b) => Math.abs(a - z) - Math.abs(b - z))[0] ?? null;
+  if (!levelsM.length) return null;
+  levelsM.push(state.layout.floors[plan.floor].level_m);
+  const [levelM] = levelsM.sort((a, b) => Math.abs(a - z) - Math.abs(b - z));
+  return isDeckLevel(plan.floor, levelM) ? levelM : null;
 }
 
 /** Returns whether `position` is on walkable surface of the selected plan, whatever its floor. */

@@ -2,7 +2,7 @@
 
 import { getElement } from "../dom.js";
 import { formatArea, formatChangeTime, formatFloors } from "../format.js";
-import { LEVEL_TOLERANCE_M } from "../grid.js";
+import { isDeckLevel } from "../plan_data.js";
 import { state, updateState, watchState } from "../store.js";
 import { UNCERTAINTY_BANDS } from "../views/palette.js";
 import { showPoint } from "../views/stage.js";
@@ -46,9 +46,8 @@ function hasDrift({ tiles }) {
 /** Selects the plan of `change`, and rings it. */
 export function showChange({ floor, minimum, maximum, level_m: levelM }) {
   const center = minimum.map((value, axis) => (value + maximum[axis]) / 2);
-  const isOnDeck = levelM > state.layout.floors[floor].level_m + LEVEL_TOLERANCE_M;
   const point = { floor, position: [...center, levelM] };
-  showPoint(point, isOnDeck ? levelM : null);
+  showPoint(point, isDeckLevel(floor, levelM) ? levelM : null);
   if (state.tool !== "marker") updateState({ selection: point });
 }
 

@@ -18,7 +18,10 @@ export function startDeckChoice() {
     if (key === shownKey) return;
     shownKey = key;
     const baseM = state.layout.floors[floor].level_m;
-    const options = levelsM.map((levelM) => [levelM, `Deck +${(levelM - baseM).toFixed(1)} m`]);
+    const options = levelsM.map((levelM) => [
+      levelM,
+      `Deck ${levelM > baseM ? "+" : ""}${(levelM - baseM).toFixed(1)} m`,
+    ]);
     container.hidden = !options.length;
     fillChoice(container, [[null, `Floor ${floor}`], ...options], selectedM, (levelM) =>
       selectFloor(floor, levelM),

@@ -33,6 +33,7 @@ const MAX_MEASURED_WIDTH_M = 3;
 const START_HEIGHTS_M = { person: 0.3, drone: 1 };
 const MIN_REPORTED_START_GAP_M = 1;
 const MIN_REPORTED_END_GAP_M = 0.5;
+const MIN_VERIFIABLE_M = 1;
 const MIN_REPORTED_CLIMB_M = 0.5;
 const TRAVELERS = [
   ["person", "Person"],
@@ -115,15 +116,24 @@ function listVerificationItems(route) {
   const stretches = describeStretches(route, route.unverified_stretches);
   const hint = createHint(`Not verified for ${stretches}. A hole or a thin bar may be there.`);
   if (state.status.has_ended) return [hint];
+  const unverifiedM = route.unverified_stretches.reduce((sum, item) => sum + item.length_m, 0);
+  const roughHint =
+    route.unverifiable_m >= MIN_VERIFIABLE_M / 2 &&
+    createHint(
+      `${formatLength(route.unverifiable_m)} of that are steps, rubble or the edge of a drop, ` +
+        "which scouts seldom verify. Check them on site.",
+    );
   if (!state.layout.is_exploring) return [hint, createHint("Planned flights are not redirected.")];
   if (findOrderObstacle()) return [hint, createHint(`No scout can go: ${findOrderObstacle()}.`)];
   const region = state.status.priority_region;
   const isRequested =
     region?.verifies_floor && route.unverified_tiles.every((tile) => region.tiles.includes(tile));
+  const isExhausted = isRequested && roughHint && unverifiedM - route.unverifiable_m < MIN_VERIFIABLE_M;
   const label = isRequested ? "Send scouts again" : "Send scouts to verify";
   return [
-    createButton(label, () => requestVerification(state.route.unverified_tiles)),
+    !isExhausted && createButton(label, () => requestVerification(state.route.unverified_tiles)),
     hint,
+    roughHint,
     isRequested && createHint(`Requested at ${formatClock(region.t)}.`),
   ];
 }
@@ -141,6 +151,10 @@ function* listWarnings(route, target) {
     if (kind === "hazard" && floor === target.floor && distanceM <= NEARBY_RADIUS_M) {
       yield `Hazard ${formatHazardNumbers([id])} is ${formatLength(distanceM)} from the target.`;
     }
+  }
+  if (route.tightest.width_m < target.body.width_m || route.min_headroom_m < target.body.height_m) {
+    const sizes = [route.tightest.width_m, route.min_headroom_m].map(formatClearance);
+    yield `It may not fit: only ${sizes[0]} of width and ${sizes[1]} of headroom are certain.`;
   }
   if (route.drop_stretches.length) {
     yield `Within 0.5 m of a drop for ${describeStretches(route, route.drop_stretches)}.`;
