@@ -12,19 +12,18 @@ from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
-from testbed.hazard_buildings import create_scenario
+from testbed.hazard_buildings import build_hazard_world, create_scenario
 from testbed.map_safety import count_findings
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.simulator.simulator import simulate
-from tilemesh.world.world import build_world
 
 
-def check_building(seed, output_directory, times_s, route_count, is_field, rod_count):
+def check_building(seed, output_directory, times_s, route_count, **options):
     directory = output_directory / str(seed)
     if not (directory / "run").exists():
         directory.mkdir(parents=True, exist_ok=True)
-        scenario = create_scenario(directory, seed, is_field, rod_count)
-        simulate(build_world(scenario), directory / "run", RunOptions())
+        scenario = create_scenario(directory, seed, **options)
+        simulate(build_hazard_world(scenario, directory), directory / "run", RunOptions())
     counts = count_findings(directory / "run", times_s, route_count)
     for at_s in times_s:
         if unsafe := {k: v for k, v in counts[at_s].items() if k.startswith("unsafe") and v}:
@@ -44,6 +43,9 @@ def main():
         "--planned", action="store_true", help="planned flights, a clean sensor and no thin hazards"
     )
     parser.add_argument("--rod-count", type=int, default=0, help="lone upright rods of 20 mm")
+    parser.add_argument(
+        "--low-hazards", action="store_true", help="lone gaps, kerbs, low bars and falling slabs"
+    )
     arguments = parser.parse_args()
     check = functools.partial(
         check_building,
@@ -52,6 +54,7 @@ def main():
         route_count=arguments.route_count,
         is_field=not arguments.planned,
         rod_count=arguments.rod_count,
+        has_low_hazards=arguments.low_hazards,
     )
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.jobs) as executor:

@@ -2,20 +2,26 @@
 
 Each is a hall of 18 x 12 m, made of boxes at random sizes, and turned and shifted against the grid.
 A *field* building also has grids, rails of 20 mm, beams and fallen slabs, and its swarm explores
-with the sensor of the field scenarios.
+with the sensor of the field scenarios. *Low hazards* add lone gaps, narrow kerbs, bars at ankle
+height, and slabs that fall in flight.
 """
 
 import itertools
+from dataclasses import replace
 
 import numpy as np
 import trimesh
 
 from tilemesh import api
+from tilemesh.world.sensor.camera import Sensor
+from tilemesh.world.world import build_world, load_building
 
 LAYOUTS = ("dock", "sloping deck", "split level", "roof deck")
 LENGTH_M, WIDTH_M = 18, 12
 RAMP_WIDTH_M = 2.4
 BAR_M = 0.02
+GAP_M = 0.15
+FALL_S = 100.0
 FIELD_KEYS = (
     'navigation = "explore"\n[sensor]\nattitude_noise_deg = 0.5\ndropout = 0.05\noutliers = 0.005\n'
 )
@@ -166,7 +172,62 @@ def draw_field_hazards(random, holes, rod_count):
     return boxes + [box for group in groups for box in place_boxes(random, group)]
 
 
-def create_scenario(directory, seed, is_field=False, rod_count=0):
+def add_lone_gaps(random, holes):
+    """Add four square gaps to `holes`, two of them of the least size that the claim covers."""
+    for size_m in (GAP_M, GAP_M, *random.uniform(GAP_M, 2 * GAP_M, 2)):
+        lows = random.uniform((0.5, 2.6), (12.5, WIDTH_M - 0.3), (100, 1, 2))
+        others = np.array(holes)
+        is_apart = ((lows > others[:, 2:]) | (lows + size_m < others[:, :2])).any(axis=2)
+        (low,) = lows[is_apart.all(axis=1)][0]
+        holes.append((*low, *(low + size_m)))
+
+
+def draw_low_obstacles(random):
+    """Return two narrow kerbs, two bars whose tops are 0.1 to 0.15 m high, a block and a stub."""
+    kerbs_m = random.uniform((0.05, 0.1), (0.3, 0.2), (2, 2))
+    bars_m = zip((BAR_M, random.uniform(BAR_M, 0.06)), random.uniform(0.1, 0.15, 2), strict=True)
+    boxes = [
+        *(create_box(-1, 0, 0, 1, *size_m) for size_m in kerbs_m),
+        *(create_box(-1, 0, top_m - size_m, 1, size_m, top_m) for size_m, top_m in bars_m),
+        create_box(0, 0, 0, *random.uniform(0.1, 0.35, 3)),
+        create_box(0, 0, 0, BAR_M, BAR_M, random.uniform(0.2, 0.4)),
+    ]
+    return [placed for box in boxes for placed in place_boxes(random, [box])]
+
+
+def draw_falling_slabs(random):
+    """Return a level and a tilted slab."""
+    level_m, rise_m = random.uniform((0.15, 0.2), (0.6, 0.7))
+    slabs = create_box(-1, -0.8, 0, 1, 0.8, level_m), create_box(-1, -0.8, 0, 1, 0.8, 0.2, rise_m)
+    return [placed for slab in slabs for placed in place_boxes(random, [slab])]
+
+
+def add_fallen_slabs(building, directory):
+    """Return `building` as it is from `FALL_S` on, or None if no slab falls in `directory`."""
+    if not (directory / "slabs.ply").exists():
+        return None
+    slabs = trimesh.load_mesh(directory / "slabs.ply")
+    vertices = (slabs.vertices - building.site_offset).astype(np.float32)
+    faces = (slabs.faces + len(building.vertices)).astype(np.int32)
+    return replace(
+        building,
+        vertices=np.vstack([building.vertices, vertices]),
+        faces=np.vstack([building.faces, faces]),
+        face_colors=np.vstack([building.face_colors, building.face_colors[: len(faces)]]),
+    )
+
+
+def build_hazard_world(scenario, directory):
+    """Return the world of `create_scenario`. A `collapse` fault needs a generated building."""
+    world = build_world(scenario)
+    if fallen := add_fallen_slabs(load_building(scenario), directory):
+        world.collapse_times_s = (FALL_S,)
+        world._buildings.append(fallen)
+        world._sources.append(Sensor(fallen, scenario.sensor))
+    return world
+
+
+def create_scenario(directory, seed, is_field=False, rod_count=0, has_low_hazards=False):
     """Write the building of `seed` into `directory`, and return its scenario.
 
     A field building gets `rod_count` upright rods of 20 mm that stand alone.
@@ -184,6 +245,10 @@ def create_scenario(directory, seed, is_field=False, rod_count=0):
     if is_field:
         holes.insert(0, (0.4, 2.2, *random.uniform((1.4, 3.4), (2.3, 4.5))))
         boxes += draw_field_hazards(random, holes, rod_count)
+    low_random = np.random.default_rng([seed, 1])  # The rest of the building stays the same.
+    if has_low_hazards:
+        add_lone_gaps(low_random, holes)
+        boxes += draw_low_obstacles(low_random)
     boxes += create_deck(outline, -depth_m, 0, holes)
     boxes += create_deck(outline, -depth_m - 0.2, -depth_m, [])
     transform = trimesh.transformations.rotation_matrix(
@@ -191,6 +256,9 @@ def create_scenario(directory, seed, is_field=False, rod_count=0):
     )
     transform[2, 0] = random.uniform(0.03, 0.15) * (layout == "sloping deck")
     trimesh.util.concatenate(boxes).apply_transform(transform).export(directory / "site.ply")
+    if has_low_hazards:
+        slabs = trimesh.util.concatenate(draw_falling_slabs(low_random))
+        slabs.apply_transform(transform).export(directory / "slabs.ply")
     entrance = (transform @ (-2, 6, 1, 1))[:3].tolist()
     (directory / "site.toml").write_text(
         f"duration_s = {130 if is_field else 70}\ndrain_s = 20\n"

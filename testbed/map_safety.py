@@ -1,14 +1,18 @@
 """Compares the tablet's plans, ROS maps and routes with ray casts into the true building.
 
 A count that starts with "unsafe" is of something that the tablet calls verified, and must be 0. One
-that starts with "mapped only" is of an error in floor that it shows as unverified.
+that starts with "mapped only" is of an error in floor that it shows as unverified. A verdict holds
+as of the scout's visit, so a slab that falls in flight counts where the plan shows it.
 """
 
 from collections import Counter
+from dataclasses import replace
 
 import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
+from scipy.spatial import KDTree
 
+from testbed.hazard_buildings import FALL_S, add_fallen_slabs
 from testbed.walkable_space import RAY_OFFSET_M, list_reachable_points
 from tilemesh.graphics.triangles import compute_area_vectors
 from tilemesh.model.verification.layer import Verdict
@@ -26,6 +30,10 @@ LIFT_M = 0.45
 DROP_M = 0.65
 MAX_STEP_M = 0.5
 KERB_M = 0.15
+STEP_M = 0.1
+"""Between adjacent samples of the surface: the side of a kerb, a low bar or a slab."""
+DEBRIS_M = 0.15
+"""A plan shows a fallen slab where its floor has risen by this much."""
 HEADROOM_TOLERANCE_M = 0.05
 """Of floor that is only mapped. Verified floor has none."""
 PIXEL_M = 0.25
@@ -90,8 +98,11 @@ def check_verified_pixels(caster, plan, positions):
         reach_m = SAMPLE_OFFSETS_M.max() / np.abs(direction).max()
         is_obstructed |= measure_distances(caster, points, direction, LIFT_M + 0.05) < reach_m
     is_overstated = plan.headroom_m[plan.is_verified] > measure_headrooms(caster, points)
+    squares_m = depths_m.reshape(-1, 13, 13).clip(max=MAX_STEP_M)
+    steps_m = [np.abs(np.diff(squares_m, axis=axis)).max(axis=(1, 2)) for axis in (1, 2)]
     return {
         "verified pixels": points,
+        "unsafe: verified pixel has a step or a low bar": points[np.maximum(*steps_m) >= STEP_M],
         "unsafe: verified pixel over a drop": points[depths_m.max(axis=1) > MAX_STEP_M],
         "unsafe: verified pixel is obstructed": points[is_obstructed],
         "unsafe: verified pixel overstates its headroom": points[is_overstated],
@@ -101,15 +112,19 @@ def check_verified_pixels(caster, plan, positions):
     }
 
 
+def locate_pixels(plan, origin):
+    x, y = (np.indices(plan.spaces.shape) + 0.5) * plan.pixel_m
+    return np.stack([x + origin[0], y + origin[1], plan.floor.level_m + plan.elevation_m], -1)
+
+
 def check_plan(caster, plan, origin):
     """Return the true surface points, or the pixels' positions, by the name of their count."""
-    x, y = (np.indices(plan.spaces.shape) + 0.5) * plan.pixel_m
-    positions = np.stack([x + origin[0], y + origin[1], plan.floor.level_m + plan.elevation_m], -1)
+    positions = locate_pixels(plan, origin)
     is_walkable, is_drivable = np.isin(plan.spaces, WALKABLE_SPACES), mark_drivable_pixels(plan)
     is_walkable[is_walkable] = ~mark_wall_points(caster, positions[is_walkable])
     points = positions[is_walkable]
     depths_m = measure_depths(caster, points)
-    true_z = np.full(x.shape, np.nan)
+    true_z = np.full(plan.spaces.shape, np.nan)
     true_z[is_walkable] = points[:, 2] - depths_m.clip(max=10)
     windows = sliding_window_view(np.pad(true_z, 2, constant_values=np.nan), (5, 5))
     is_flat = (np.ptp(windows, axis=(2, 3)) < 0.02) & (np.abs(true_z - plan.floor.level_m) < 0.16)
@@ -172,7 +187,12 @@ def check_route(caster, route):
     lifts_m = np.arange(DROP_M, DEFAULT_PERSON.height_m - 0.1, 0.015)
     hits = [caster.cast(np.add(points, (0, 0, lift_m)), steps, 1.0)[1] >= 0 for lift_m in lifts_m]
     is_warned = mark_stretches(route, route.drop_stretches)
+    samples = points[:, None] + np.linspace(0, 1, 25)[:, None] * steps[:, None]
+    depths_m = measure_depths(caster, samples.reshape(-1, 3)).reshape(len(points), -1)
     marks = {
+        "route over a step or a low bar": (
+            np.abs(np.diff(depths_m.clip(max=MAX_STEP_M))).max(axis=1) >= STEP_M
+        ),
         "route over a drop": measure_depths(caster, points) > DROP_M,
         "route beside a drop with no warning": mark_near_drops(caster, points, LEDGE_M)
         & ~is_warned,
@@ -201,10 +221,59 @@ def check_route(caster, route):
     return findings
 
 
+def list_plans(tablet_map, snapshot):
+    return [
+        tablet_map.get_floor_plan(snapshot, deck)
+        for floor in tablet_map.floors
+        for deck in (floor, *tablet_map.list_decks(snapshot, floor))
+    ]
+
+
+def check_debris(tablet_map, building, fallen, at_s):
+    """Return the mapped debris that has been verified since before the fall, as a finding.
+
+    Also return a function that tells which positions are near a part of a slab that is not mapped.
+    """
+    grid, first = tablet_map.grid, len(building.faces)
+    caster = RayCaster(replace(fallen, faces=fallen.faces[first:]))
+    times_s = [*np.arange(FALL_S, min(at_s, FALL_S + 60), 4), at_s]
+    plans_by_time = [list_plans(tablet_map, tablet_map.archive.read_snapshot(t)) for t in times_s]
+    points = locate_pixels(plans_by_time[0][0], grid.origin)
+    points[..., 2] = grid.origin[2]
+    samples = (points[:, :, None] + SAMPLE_OFFSETS_M[::6]).reshape(-1, 3)
+    rises_m = measure_distances(caster, samples, (0, 0, 1), 0).reshape(*points.shape[:2], -1)
+    points[..., 2] += rises_m.min(axis=2)  # The slabs' undersides; infinite beside them.
+    is_kept = np.isfinite(points[..., 2])
+    for plans in plans_by_time:
+        heights_m = np.array([p.floor.level_m + p.elevation_m - points[..., 2] for p in plans])
+        is_shown = np.isin([p.spaces for p in plans], WALKABLE_SPACES) & (np.abs(heights_m) < 1)
+        is_kept &= (is_shown & [plan.is_verified for plan in plans]).any(axis=0)
+    is_mapped = (is_shown & (heights_m >= DEBRIS_M)).any(axis=0)
+    unmapped = KDTree(points[np.isfinite(points[..., 2]) & ~is_mapped, :2])
+    return (
+        {"unsafe: debris has the verification of the floor under it": points[is_kept & is_mapped]},
+        lambda positions: unmapped.query(positions[:, :2])[0] < 1.5 * PIXEL_M,
+    )
+
+
+def check_with_debris(check, casters, mark_unmapped, *arguments):
+    """Return the findings of `check` after the fall, but near unmapped debris those of before."""
+    if mark_unmapped is None:
+        return check(casters[0], *arguments)
+    before, after = (check(caster, *arguments) for caster in casters)
+    for name, points in after.items():
+        if name.startswith("unsafe"):  # A verdict from after the fall is right for the slab.
+            distances_m = KDTree(before[name][:, :2]).query(points[:, :2])[0]
+            after[name] = points[~mark_unmapped(points) | (distances_m < 1e-3)]
+    return after
+
+
 def list_findings(run_directory, times_s, route_count):
     """Yield (at_s, name, positions). A route counts once, at its first such position."""
-    caster = RayCaster(load_building(RunDirectory(run_directory).read_scenario()))
-    tablet_map = TabletMap(find_tablet_directory(run_directory))
+    building = load_building(RunDirectory(run_directory).read_scenario())
+    fallen = add_fallen_slabs(building, run_directory.parent)
+    casters = [RayCaster(item) for item in (building, fallen) if item]
+    caster, tablet_map = casters[0], TabletMap(find_tablet_directory(run_directory))
     origin, random = tablet_map.grid.origin, np.random.default_rng(0)
     points = list_reachable_points(caster, DEFAULT_PERSON.width_m, DEFAULT_PERSON.height_m)
     wall_counts = np.isfinite([measure_distances(caster, points, d) for d in DIRECTIONS]).sum(
@@ -213,13 +282,13 @@ def list_findings(run_directory, times_s, route_count):
     points = random.permutation(points[wall_counts > len(DIRECTIONS) / 2])[:5000]
     for at_s in times_s:
         snapshot = tablet_map.archive.read_snapshot(at_s)
-        plans = [
-            tablet_map.get_floor_plan(snapshot, deck)
-            for floor in tablet_map.floors
-            for deck in (floor, *tablet_map.list_decks(snapshot, floor))
-        ]
-        findings = [check_plan(caster, plan, origin) for plan in plans]
-        findings.append(check_decks(caster, plans, origin, points))
+        plans = list_plans(tablet_map, snapshot)
+        has_debris = fallen and at_s > FALL_S
+        debris, mark_unmapped = (
+            check_debris(tablet_map, building, fallen, at_s) if has_debris else ({}, None)
+        )
+        findings = [check_with_debris(check_plan, casters, mark_unmapped, p, origin) for p in plans]
+        findings += [debris, check_decks(caster, plans, origin, points)]
         for start, target in points[: 2 * route_count].reshape(-1, 2, 3):
             floor = min(tablet_map.floors, key=lambda floor: abs(floor.level_m - target[2]))
             start_m = tuple(np.add(start, (0, 0, 1)))
@@ -228,7 +297,8 @@ def list_findings(run_directory, times_s, route_count):
             )
             findings.append({"false alarm: no route" if route.reason else "routes": target[None]})
             if not route.reason:
-                findings.append({k: v[:1] for k, v in check_route(caster, route).items()})
+                finding = check_with_debris(check_route, casters, mark_unmapped, route)
+                findings.append({name: positions[:1] for name, positions in finding.items()})
         yield from ((at_s, *item) for finding in findings for item in finding.items())
 
 
