@@ -96,8 +96,8 @@ class CellHistory(NamedTuple):
                 is_stable = change is CellChange.FREED_STABLE
                 freed_s[index] = t
                 occupied_s[index] = -np.inf if is_stable else t - _MIN_LIFETIME_S
-        times_s = (array.reshape(TILE_CELLS) for array in arrays)
-        return self._replace(**dict(zip(self._fields[1:-1], times_s, strict=True)))
+        restored: list[NDArray[Any]] = [*(a.reshape(TILE_CELLS) for a in arrays), self.is_upright]
+        return CellHistory(self.cells, *restored)
 
     def date_slab_faces(self, min_cell_count: int) -> "CellHistory":
         """Return the history in which both faces of a slab went when the first one did.
