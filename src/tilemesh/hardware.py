@@ -30,6 +30,7 @@ from tilemesh.runtime.node_kernels import load_node_kernels
 from tilemesh.runtime.options import TabletHook
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.software_transceiver import SoftwareTransceiver
+from tilemesh.runtime.staged_update import finish_update
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.viewer.endpoint import Endpoint, create_endpoint
 
@@ -153,6 +154,7 @@ def claim_node(
     Open the devices inside this context, so that a refused start has touched none.
     """
     run_directory = RunDirectory(directory)
+    finish_update(run_directory.path)
     plan = run_directory.read_current_plan()
     names = plan.list_names(plan.node_ids)
     if name not in names:

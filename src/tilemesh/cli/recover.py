@@ -165,13 +165,20 @@ def _diagnose_shards(
 ) -> list["ShardDiagnosis"]:
     from tilemesh.replication.sharding.diagnosis import diagnose_shard
     from tilemesh.replication.sharding.placement import plan_shards
+    from tilemesh.runtime.archive_files import list_archived_deltas
 
     shards = range(len(plan_shards(plan).members))
     if shard is not None and shard not in shards:
         raise ScenarioError(f"--shard is {shard}; expected 0 to {shards[-1]}")
+    tablet_names, diagnoses = [name for n, name in disk_names.items() if n in plan.tablet_ids], []
     with directory.open_databases(disk_names) as databases:
-        selected_shards = shards if shard is None else [shard]
-        return [diagnose_shard(plan, each, databases, unread_ids) for each in selected_shards]
+        for each in shards if shard is None else [shard]:
+            diagnosis = diagnose_shard(plan, each, databases, unread_ids)
+            archived_ids = list_archived_deltas(directory, plan, tablet_names, each)
+            if diagnosis.survivor is None and next(archived_ids, None) is not None:
+                diagnosis = diagnose_shard(plan, each, databases, unread_ids, is_archived=True)
+            diagnoses.append(diagnosis)
+    return diagnoses
 
 
 def _read_acknowledgements(

@@ -38,7 +38,7 @@ def add_sortie(
     ] = None,
     number: Annotated[
         int | None,
-        typer.Option(min=1, help="The sortie's number, from 1. Required with several tablets."),
+        typer.Option(min=1, help="The sortie's number, from 1. Required with --output."),
     ] = None,
     allows_blank: Annotated[
         bool, typer.Option("--no-map", help="No tablet has a map, so the scouts match none.")
@@ -64,7 +64,7 @@ def add_sortie(
         ),
     ] = None,
     is_confirmed: Annotated[
-        bool, typer.Option("--yes", help="Go on even if the map may lack saved updates.")
+        bool, typer.Option("--yes", help="Answer every question with yes.")
     ] = False,
 ) -> None:
     """Prepare the next sortie from a tablet's map, or add drones to the one that is flying."""
@@ -79,11 +79,20 @@ def add_sortie(
         raise ScenarioError("pass either --output, to prepare a sortie, or --from, to adopt one")
     site = SiteDirectory(path, off_s)
     if source_path is not None:
-        site.adopt_sorties(RunDirectory(source_path))
+        source = RunDirectory(source_path)
+        if overrun_s := site.measure_overrun(source):
+            typer.echo(
+                f"{path} has already run until {overrun_s:.0f} s after the launch of "
+                f"{source_path}, whose time is an estimate. If that was too early, this tablet "
+                "makes the drones skip as much of their flight. Leave it off until they land."
+            )
+            if not is_confirmed:
+                typer.confirm("Adopt the sortie now?", abort=True)
+        site.adopt_sorties(source)
         typer.echo(f"{path} has the sorties of {source_path}. Start its nodes again.")
         return
     assert output_path is not None
-    _check_number(number, site.sortie_count, len(site.plan.tablet_ids), path)
+    _check_number(number, site.sortie_count, path)
     drone_count = drone_count or site.directory.read_scenario().swarm.drones
     node_count = drone_count + len(site.plan.tablet_ids)
     hosts = read_hosts(hosts_path, node_count) if hosts_path else None
@@ -115,20 +124,21 @@ def add_sortie(
         "drone and start it. On every other tablet or host, stop its nodes, run "
         f"`tilemesh sortie DIR --from {output_path}`, and start them again."
     )
-    for node_id in sortie.drone_ids:
+    for node_id in *sortie.drone_ids, *plan.tablet_ids:
         address, port = addresses[node_id]
-        typer.echo(f"  {plan.get_node_name(node_id)}: UDP {address}:{port}")
+        host_name = f"host-{sortie.config.node_hosts[node_id]}"
+        typer.echo(f"  {plan.get_node_name(node_id)}: UDP {address}:{port}, {host_name}")
 
 
-def _check_number(number: int | None, sortie_count: int, tablet_count: int, path: Path) -> None:
-    """Two tablets that each prepared a sortie of one number would use the same versions."""
-    if number is None and tablet_count > 1:
+def _check_number(number: int | None, sortie_count: int, path: Path) -> None:
+    """Two sorties of one number would use the same versions. Only the operator knows of both."""
+    if number is None:
         raise ScenarioError(
-            f"another tablet may have prepared a sortie that {path} lacks, so state this one's "
-            "--number: 1 for the first after the planned launch"
+            f"{path} may lack a sortie, if it is a backup or another tablet has prepared one, so "
+            "state this one's --number: 1 for the first after the planned launch"
         )
-    if number not in (None, sortie_count):
+    if number != sortie_count:
         raise ScenarioError(
             f"--number is {number}, but the next sortie of {path} is {sortie_count}. Adopt those "
-            "that other tablets have prepared with --from"
+            "that it lacks with --from and their --output directory"
         )

@@ -31,10 +31,11 @@ class NodeHost(NodeLoop):
         publish_leg: LegPublisher | None = None,
         are_records_durable: bool = False,
         waited_s: float = 0.0,
+        follows_unmeasured_outage: bool = False,
     ) -> None:
         """`publish` gets each telemetry line, and `publish_leg` replaces `positions.set_leg`.
 
-        `are_records_durable` fsyncs the line files; `waited_s` is `Platform.waited_s`.
+        `are_records_durable` fsyncs the line files; the last two are those of `Platform`.
         """
         plan, scenario = mission.get_node_plan(node_id, now), mission.scenario
         name = mission.names[node_id]
@@ -46,6 +47,7 @@ class NodeHost(NodeLoop):
             name, seed, disk, plan.get_start_position(node_id), operation_time_s, plan.mission_id
         )
         platform.now, platform.waited_s = now, waited_s
+        platform.follows_unmeasured_outage = follows_unmeasured_outage
         launch_s = plan.get_launch_time_s(node_id) if self._has_limits else 0.0
         platform.is_launch_boot = now <= launch_s
         self._drone, devices, self._collision_s = None, None, math.inf

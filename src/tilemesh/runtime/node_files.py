@@ -34,17 +34,15 @@ _FIRST_OWNED_VERSIONS: Final = {"tablet": 3, "replica": 5, "annotations": 4}
 _logger = logging.getLogger(__name__)
 
 
-def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple[int, ...]) -> None:
-    """Stamp the nodes' directories with the site id, or raise `ScenarioError`.
+def check_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: Iterable[int]) -> None:
+    """Raise `ScenarioError` unless the nodes may use their files.
 
     A failing disk is no reason to refuse, since its node tries again by itself.
     """
     _check_model(plan)
-    directories = {directory.path / name for name in ("history", "telemetry", "flights", "results")}
     for node_id in node_ids:
         name = plan.get_node_name(node_id)
         node_directory = directory.get_node_directory(name)
-        directories.add(node_directory)
         line_paths = (
             directory.get_history_path(name),
             directory.get_telemetry_path(name),
@@ -60,6 +58,13 @@ def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple
             _check_file(
                 directory, plan, node_id, node_directory / ANNOTATIONS_NAME, ANNOTATIONS_FORMAT
             )
+
+
+def claim_node_files(directory: RunDirectory, plan: MissionPlan, node_ids: tuple[int, ...]) -> None:
+    """Check the nodes' files, and stamp their directories with the site id."""
+    check_node_files(directory, plan, node_ids)
+    directories = {directory.path / name for name in ("history", "telemetry", "flights", "results")}
+    directories.update(map(directory.get_node_directory, plan.list_names(node_ids)))
     try:
         for path in sorted(directories):
             _check_permission(path)
@@ -95,8 +100,11 @@ def lock_node_files(
 
 
 def check_tablet_files(directory: RunDirectory, plan: MissionPlan, name: str) -> None:
-    """Refuse foreign markers, and warn of an outdated map, which may be the only one left."""
+    """Refuse foreign files, and warn of an outdated map, which may be the only one left."""
     check_marker_file(directory, plan)
+    with suppress(sqlite3.Error):
+        tablet_id = plan.tablet_ids[plan.list_names(plan.tablet_ids).index(name)]
+        _check_database(directory, plan, tablet_id)
     with suppress(ScenarioError):  # Damaged telemetry says nothing about the map.
         if description := describe_outdated_disk(directory, name):
             _logger.warning("This is not the tablet's last map. %s.", description)
@@ -190,7 +198,7 @@ def _check_file(
             raise ScenarioError(f"{path}: {error}; start the release that wrote it") from error
         except ForeignDataError as error:
             remedy = remedy or (
-                f"Move {path.parent} elsewhere, and start again: "
+                f"Move {path}* elsewhere, and start again: "
                 "the node then fetches its data from the others"
             )
             raise ScenarioError(f"{path}: {error}. {remedy}") from error

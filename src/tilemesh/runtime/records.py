@@ -98,6 +98,12 @@ class ShutdownRecord(msgspec.Struct, frozen=True):
     entrance: int | None
     """Where it had landed, so that its disk can be read. Any other disk is lost."""
 
+    def create_fault(self) -> FaultRecord:
+        kind, nodes = "destroy" if self.entrance is None else "crash", (self.node,)
+        return FaultRecord(
+            index=-1, kind=kind, target=SHUTDOWN_TARGET, at_s=self.t, end_s=None, nodes=nodes
+        )
+
 
 class OutageRecord(msgspec.Struct, frozen=True):
     """A period without a record of a node, which no fault of the scenario explains."""
@@ -184,15 +190,5 @@ class RunRecord(msgspec.Struct, frozen=True, kw_only=True):
             )
             for o in self.outages
         )
-        shutdowns = (
-            FaultRecord(
-                index=-1,
-                kind="destroy" if item.entrance is None else "crash",
-                target=SHUTDOWN_TARGET,
-                at_s=item.t,
-                end_s=None,
-                nodes=(item.node,),
-            )
-            for item in self.shutdowns
-        )
+        shutdowns = (item.create_fault() for item in self.shutdowns)
         return [*self.faults, *collisions, *outages, *shutdowns]

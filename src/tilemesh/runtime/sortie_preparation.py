@@ -40,7 +40,7 @@ _RECORD_OVERHEAD_BYTES: Final = 40
 def prepare_sortie(
     mission: Mission,
     earlier_plan: MissionPlan,
-    tablet_id: int | None,
+    tablet_path: Path | None,
     *,
     load_s: float = math.inf,
     allows_blank: bool = True,
@@ -48,19 +48,19 @@ def prepare_sortie(
 ) -> list[TileCheckpoint]:
     """Complete `mission.plan`, prepare the drones' disks, and return the checkpoint.
 
-    It is built from the archives of `tablet_id`, which has `load_s` to load it onto the replicas.
+    It is built from the archives beside the database at `tablet_path`, and loaded within `load_s`.
     `has_map` says that another tablet has one, against which the scouts must match their poses.
     """
     tiles = range(mission.plan.grid.tile_count)
     rebuilt = [RebuiltTile(TileCheckpoint(Origin(t)), ManifestEntry(Origin(t))) for t in tiles]
-    if tablet_id is not None:
-        history = open_history(mission.get_database_path(tablet_id), earlier_plan)
+    if tablet_path is not None:
+        history = open_history(tablet_path, earlier_plan)
         rebuilt = [rebuild_tile(history, tile) for tile in tiles]
         has_map |= any(tile.checkpoint.snapshot for tile in rebuilt)
-        has_map = has_map or has_tablet_views(mission, tablet_id)
+        has_map = has_map or has_tablet_views(tablet_path)
     if not (has_map or allows_blank):
         raise ScenarioError(
-            f"{mission.directory.path} has no map. Prepare the sortie on a tablet that has one, or "
+            "this tablet has no map. Prepare the sortie on a tablet that has one, or "
             "pass --no-map if none has"
         )
     plan = replace(mission.plan, earlier_plans=list_earlier_plans(earlier_plan))
@@ -98,8 +98,8 @@ def store_checkpoint(history: SiteHistory, checkpoint: Sequence[TileCheckpoint])
     file.sync()
 
 
-def has_tablet_views(mission: Mission, tablet_id: int) -> bool:
-    with _open_tablet_disk(mission, tablet_id) as disk:
+def has_tablet_views(database_path: Path) -> bool:
+    with _open_tablet_disk(database_path) as disk:
         return has_views(disk)
 
 
@@ -108,20 +108,20 @@ def prepare_tablets(mission: Mission, tablet_ids: Iterable[int], source: SiteHis
     for node_id in tablet_ids:
         plan = mission.get_node_plan(node_id, mission.start_s)
         open_history(mission.get_database_path(node_id), plan).add_history(source)
-        with _open_tablet_disk(mission, node_id) as disk:
+        with _open_tablet_disk(mission.get_database_path(node_id)) as disk:
             prepare_tablet(disk, node_id, plan, mission.start_s)
 
 
 def load_registers(mission: Mission, writes: Collection[Write]) -> None:
     """Put `writes` on the sortie's first holders, from which every tablet then reads them."""
-    for node_id in create_initial_configurations(mission.plan)[0].members if writes else ():
+    for node_id in create_initial_configurations(mission.plan)[0].members:
         with closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=False)) as disk:
             load_writes(disk.database, sorted(writes))
             disk.sync()
 
 
-def _open_tablet_disk(mission: Mission, node_id: int) -> closing[SqliteDisk]:
-    return closing(SqliteDisk(mission.get_database_path(node_id), None, use_fsync=True))
+def _open_tablet_disk(database_path: Path) -> closing[SqliteDisk]:
+    return closing(SqliteDisk(database_path, None, use_fsync=True))
 
 
 def _load_replica(

@@ -83,12 +83,13 @@ def _prepare_disks(mission: Mission, earlier: Mission, shutdowns: Sequence[Shutd
         writes |= import_replica_disks(history, mission.directory, replica_ids)
     get_position, entrance = mission.plan.get_start_position, mission.plan.entrance
     source_id = min(tablet_ids, key=lambda n: get_position(n) != entrance, default=None)
-    has_map = any(has_tablet_views(mission, node_id) for node_id in tablet_ids)
+    has_map = any(has_tablet_views(mission.get_database_path(n)) for n in tablet_ids)
     load_s = mission.start_s - earlier.world.launch.idle_s
-    checkpoint = prepare_sortie(mission, earlier.plan, source_id, load_s=load_s, has_map=has_map)
+    path = None if source_id is None else mission.get_database_path(source_id)
+    checkpoint = prepare_sortie(mission, earlier.plan, path, load_s=load_s, has_map=has_map)
     load_registers(mission, writes)
-    if source_id is not None:
-        source = open_history(mission.get_database_path(source_id), mission.plan)
+    if path is not None:
+        source = open_history(path, mission.plan)
         store_checkpoint(source, checkpoint)
         prepare_tablets(mission, tablet_ids, source)
     mission.directory.write_plan(mission.plan)

@@ -16,6 +16,7 @@ from tilemesh.replication.storage.failures import (
     read_schema,
 )
 from tilemesh.runtime.disk_progress import describe_outdated_disk
+from tilemesh.runtime.faults.shutdowns import read_shutdowns
 from tilemesh.runtime.history_owners import count_history_records
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import read_damaged_tail
@@ -155,7 +156,9 @@ def _list_launched_replicas(plan: MissionPlan) -> list[str]:
 
 
 def _list_faults(directory: RunDirectory) -> list[FaultRecord]:
-    return [fault for r in _read_records(directory) for fault in r.list_faults_and_collisions()]
+    faults = [fault for r in _read_records(directory) for fault in r.list_faults_and_collisions()]
+    shutdowns = (item.create_fault() for item in read_shutdowns(directory))
+    return list(dict.fromkeys((*faults, *shutdowns)))
 
 
 def _is_last_event(directory: RunDirectory, name: str, faults: Sequence[FaultRecord]) -> bool:

@@ -1,8 +1,10 @@
 """Finds the shards that have stopped, and sends the recoveries that the operator has approved."""
 
 import math
+import sqlite3
 import zlib
 from collections.abc import Collection
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Final
 
@@ -14,6 +16,7 @@ from tilemesh.nodes.tablet.view_restorer import find_held_epoch
 from tilemesh.nodes.view_cache import ViewCache
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.versions import get_epoch, remove_epoch
+from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.wire import CopyQuery, CopyReport, ForceRecovery, encode_message
 
@@ -40,8 +43,14 @@ class _QueryRound:
 
 
 class StallMonitor:
-    def __init__(self, context: NodeContext, directory: ShardDirectory, views: ViewCache) -> None:
-        self._views = views
+    def __init__(
+        self,
+        context: NodeContext,
+        directory: ShardDirectory,
+        views: ViewCache,
+        history: SiteHistory,
+    ) -> None:
+        self._views, self._history = views, history
         self._context = context
         self._directory = directory
         self._rounds: dict[int, _QueryRound] = {}
@@ -141,6 +150,14 @@ class StallMonitor:
             *(get_term_epoch(report.configuration.term) for report in reports),
         )
 
+    def _count_archived(self, shard: int) -> int:
+        """Return the committed entries that this tablet restores after a recovery."""
+        with suppress(sqlite3.Error):
+            archive = self._history.open_archive(self._context.plan.sortie.number)
+            if tree := archive.trees.get(shard):
+                return tree.find_committed_end(tree.end).index
+        return 0
+
     def _describe_stall(
         self, shard: int, since_s: float, reports: list[CopyReport]
     ) -> tuple[ShardStall, CopyReport]:
@@ -158,7 +175,7 @@ class StallMonitor:
             survivor=get_name(best.sender.node_id),
             entry_count=best.log_end[1],
             is_survivor_current=best.sender in in_sync,
-            lost_entry_count=max(0, seen_count - best.log_end[1]),
+            lost_entry_count=max(0, seen_count - max(best.log_end[1], self._count_archived(shard))),
             # With `since_s`, an approval that was not needed is void in a later stall.
             recovery_id=zlib.crc32(encode_message(best) + str(since_s).encode()),
         )

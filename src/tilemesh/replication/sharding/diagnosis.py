@@ -33,7 +33,10 @@ class ShardDiagnosis:
     restarted: tuple[int, ...]
     """Voters that have kept it, but have restarted since the configuration named them."""
     survivor: int | None
-    """The member with the most recent log, else any replica with a part of it, else None."""
+    """The member with the most recent log, else any replica with a part of it, else None.
+
+    If a tablet has archived the log, a witness is enough.
+    """
     survivor_report: CopyReport | None
     """What the boot that last wrote its disk would report without a leader; None if damaged."""
     last_index: int
@@ -88,6 +91,7 @@ def diagnose_shard(
     shard: int,
     databases: Mapping[int, sqlite3.Connection],
     unread_ids: Collection[int] = (),
+    is_archived: bool = False,
 ) -> ShardDiagnosis:
     """`databases` holds the disk of every node that still exists, except `unread_ids`, by id."""
     copies = {n: _read_copy(plan, n, database, shard) for n, database in databases.items()}
@@ -105,8 +109,11 @@ def diagnose_shard(
     present = [voter for voter in configuration.voters if voter.node_id in copies]
     intact = [voter for voter in present if quorum.is_intact(voter, responders[voter.node_id])]
     empty = tuple(voter.node_id for voter in present if voter not in intact)
+    candidates = [r for r, c in copies.items() if r in configuration.members or c.has_entries]
+    if is_archived and not candidates:
+        candidates = [r for r, copy in copies.items() if copy.record and r in plan.replica_ids]
     survivor = max(
-        (r for r, copy in copies.items() if r in configuration.members or copy.has_entries),
+        candidates,
         key=lambda r: (copies[r].log_end, r not in empty, r in configuration.members),
         default=None,
     )

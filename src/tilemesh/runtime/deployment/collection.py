@@ -25,8 +25,10 @@ from tilemesh.runtime.deployment.node_records import (
     select_last_source,
 )
 from tilemesh.runtime.deployment.view_collection import collect_views
+from tilemesh.runtime.faults.shutdowns import read_shutdowns, write_shutdown
 from tilemesh.runtime.host_results import read_host_results
 from tilemesh.runtime.line_files import get_quarantine_path, read_damaged_tail
+from tilemesh.runtime.lost_logs import LostLogWriter
 from tilemesh.runtime.lost_maps import collect_lost_maps
 from tilemesh.runtime.node_files import check_marker_file
 from tilemesh.runtime.records import OutageRecord, RunRecord, describe_outages
@@ -34,8 +36,11 @@ from tilemesh.runtime.reported_poses import write_reported_trajectory
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.sorties import join_records
 from tilemesh.scenario.errors import ScenarioError
+from tilemesh.scenario.launches import list_launches
 from tilemesh.world.motion.drone import Capture, FlightRecord
 
+_Results = dict[str, list[RunRecord]]
+"""By config, the record of each start."""
 _decode_flight_record: Final = msgspec.json.Decoder(FlightRecord).decode
 
 
@@ -93,6 +98,7 @@ def collect_run(
                 collect_views(sources, staging, name)
                 collect_archives(sources, staging, name)
             collect_lost_maps(sources, staging)
+            _collect_lost_logs(sources, staging, plan)
             if results or scenario.building.kind != "site":
                 staging.write_run(record := _create_record(staging, plan, results))
             complete_run(staging.path)
@@ -117,6 +123,17 @@ def _collect_node(name: str, sources: Sequence[RunDirectory], output: RunDirecto
         _copy_writable(source.get_node_directory(name), output.get_node_directory(name))
 
 
+def _collect_lost_logs(
+    sources: Sequence[RunDirectory], output: RunDirectory, plan: MissionPlan
+) -> None:
+    sources = sorted(sources, key=attrgetter("path"))
+    for writer in (LostLogWriter(output, item) for item in plan.list_logged_sorties()):
+        for source in sources:
+            writer.add_logs(source)
+    for shutdown in (item for source in sources for item in read_shutdowns(source)):
+        write_shutdown(output, shutdown)
+
+
 def _copy_writable(source: Path, destination: Path) -> None:
     """Unlike `shutil.copytree`, do not copy the write protection of a backup."""
     if source.is_dir():
@@ -128,9 +145,7 @@ def _copy_writable(source: Path, destination: Path) -> None:
         destination.chmod(source.stat().st_mode | stat.S_IWUSR)
 
 
-def _create_record(
-    directory: RunDirectory, plan: MissionPlan, results: dict[str, list[RunRecord]]
-) -> RunRecord:
+def _create_record(directory: RunDirectory, plan: MissionPlan, results: _Results) -> RunRecord:
     names = plan.list_names(plan.node_ids)
     node_boots = {name: read_boot_times(directory, name) for name in names}
     last_times_s = [times_s[-1] for boots in node_boots.values() for times_s in boots]
@@ -138,7 +153,15 @@ def _create_record(
         raise ScenarioError("no source has a record of any node: the mission has not been flown")
     scenario = directory.read_scenario()
     last_s = min(max(last_times_s, default=0.0), scenario.duration_s + scenario.drain_s)
-    record = reduce(join_records, (_merge_results(r, last_s) for r in _split_results(results)))
+    launches, sortie_results = list_launches(scenario), _split_results(results)
+    numbers = [p.sortie.number for p in plan.list_logged_sorties() if p.sortie.start_s <= last_s]
+    records = (
+        _merge_results(sortie_results[number], min(last_s, launches[number].next_start_s))
+        for number in sorted({*numbers, *sortie_results})
+    )
+    record = reduce(join_records, records)
+    shutdowns = {item.node: item for item in (*record.shutdowns, *read_shutdowns(directory))}
+    record = replace(record, shutdowns=tuple(shutdowns.values()))
     violations = []
     start_times_s = {get_tablet_name(n): t.start_s for n, t in enumerate(scenario.all_tablets)}
     for item in plan.list_sorties():
@@ -167,17 +190,17 @@ def _create_record(
     )
 
 
-def _split_results(results: dict[str, list[RunRecord]]) -> list[dict[str, list[RunRecord]]]:
-    """Return those of each sortie that has any, in order."""
-    sorties = defaultdict[int, dict[str, list[RunRecord]]](dict)
+def _split_results(results: _Results) -> defaultdict[int, _Results]:
+    """Return them by sortie. One whose hosts were all killed has none."""
+    sorties = defaultdict[int, _Results](dict)
     for name, starts in results.items():
         _, separator, number = name.rpartition("-sortie-")
         sorties[int(number) if separator and number.isdecimal() else 0][name] = starts
-    return [sorties[number] for number in sorted(sorties)] or [{}]
+    return sorties
 
 
-def _merge_results(results: dict[str, list[RunRecord]], last_s: float) -> RunRecord:
-    """`results` has each start of each config. `last_s` is the time of the nodes' last record."""
+def _merge_results(results: _Results, last_s: float) -> RunRecord:
+    """`last_s` is the time of the nodes' last record."""
     records = [record for starts in results.values() for record in starts]
     reasons = [
         f"{name}: {text}"

@@ -6,7 +6,7 @@ faults from the seed, so any of them can start or restart at any time.
 
 import secrets
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import Final
@@ -18,10 +18,10 @@ from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
-from tilemesh.runtime.deployment.host_time import read_host_time
+from tilemesh.runtime.deployment.host_time import read_host_record, read_host_time
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.node_config import NodeConfig, list_addresses, load_config
-from tilemesh.runtime.deployment.shared_air import bind_listener
+from tilemesh.runtime.deployment.shared_air import bind_listener, derive_air_key
 from tilemesh.runtime.deployment.time_query import query_mission_time
 from tilemesh.runtime.disk import sync_path
 from tilemesh.runtime.faults.targets import LeaderLoads
@@ -85,10 +85,10 @@ def plan_deployment(
 
 
 def write_configs(directory: RunDirectory, plan: MissionPlan, config: NodeConfig) -> None:
-    """Write `config` for each host and each node of `plan`. Delete those of earlier sorties."""
+    """Write `config` for each host and each node of `plan`. Delete all other configs."""
     groups = {
         f"host-{index}": tuple(n for n in plan.node_ids if config.node_hosts[n] == index)
-        for index in range(len(config.hosts))
+        for index in set(config.node_hosts)
     }
     groups |= {plan.get_node_name(node_id): (node_id,) for node_id in plan.node_ids}
     config_directory = directory.path / "configs"
@@ -110,7 +110,8 @@ def read_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     scenario = directory.read_scenario()
     end_s = scenario.duration_s + scenario.drain_s
     if (late_s := time.time() - config.start_unix_s - end_s / config.speed) > 0:
-        mission_s = query_mission_time(list_addresses(config), config.key)
+        key = derive_air_key(directory.read_current_plan())
+        mission_s = query_mission_time(list_addresses(config), key)
         if mission_s is None or mission_s >= end_s:
             raise ScenarioError(
                 f"{path}: the mission ended {late_s:.0f} s ago by this host's clock, and no other "
@@ -154,7 +155,10 @@ def run_config(path: Path, world: World, options: RunOptions = DEFAULT_OPTIONS) 
     mission = Mission(world, plan, directory.path, replace(options, speed=config.speed))
     addresses = list_addresses(config)
     raise_open_file_limit()
-    uses_system_clock = read_host_time(directory, config.speed) is None
+    host_record = read_host_record(directory)
+    uses_system_clock = (
+        not host_record or host_record.measure_age() is None or host_record.is_estimated
+    )
     claim_node_files(directory, plan, config.node_ids)
     # Binding comes first: it fails if these nodes are already running.
     sockets = {
@@ -192,7 +196,8 @@ def _sync_files(mission: Mission, config: NodeConfig) -> None:
         node_directory = mission.directory.get_node_directory(mission.names[node_id])
         paths += [node_directory, *node_directory.iterdir()]
     for path in paths:
-        sync_path(path)
+        with suppress(FileNotFoundError):  # A temporary file of another config's command.
+            sync_path(path)
 
 
 def _estimate_leader_loads(world: World, plan: MissionPlan) -> LeaderLoads:

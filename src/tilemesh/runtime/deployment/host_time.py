@@ -16,23 +16,38 @@ from tilemesh.scenario.errors import ScenarioError
 HOST_TIME_NAME: Final = "host_time.json"
 
 
-class _HostTime(msgspec.Struct, frozen=True):
+class HostTime(msgspec.Struct, frozen=True):
+    """The last two fields are as in `LaunchRecord`."""
+
     mission_s: float
     system_boot_id: str | None
     uptime_s: float
+    outage_at_s: float | None = None
+    is_estimated: bool = False
+
+    def measure_age(self) -> float | None:
+        return measure_age(self.system_boot_id, self.uptime_s)
 
 
-def write_host_time(directory: RunDirectory, mission_s: float) -> None:
+def write_host_time(
+    directory: RunDirectory, mission_s: float, outage_at_s: float | None = None
+) -> None:
     """After a failure, the time is unknown, as after a reboot."""
-    record = _HostTime(mission_s, read_system_boot_id(), read_uptime())
+    if outage_at_s is None and (earlier := read_host_record(directory)):
+        outage_at_s = earlier.outage_at_s
+    record = HostTime(mission_s, read_system_boot_id(), read_uptime(), outage_at_s)
     with suppress(OSError):
         write_json(directory.path / HOST_TIME_NAME, record)
 
 
+def read_host_record(directory: RunDirectory) -> HostTime | None:
+    with suppress(ScenarioError):
+        return read_json(directory.path / HOST_TIME_NAME, HostTime)
+    return None
+
+
 def read_host_time(directory: RunDirectory, speed: float) -> float | None:
     """Return None unless a host has run from `directory` since this computer's boot."""
-    with suppress(ScenarioError):
-        record = read_json(directory.path / HOST_TIME_NAME, _HostTime)
-        if (age_s := measure_age(record.system_boot_id, record.uptime_s)) is not None:
-            return record.mission_s + age_s * speed
+    if (record := read_host_record(directory)) and (age_s := record.measure_age()) is not None:
+        return record.mission_s + age_s * speed
     return None

@@ -2,13 +2,19 @@
 
 One tablet prepares it, into a directory for the new drones. Every other tablet, and every host of
 simulated nodes, adopts it from there. They all are stopped meanwhile.
+
+A directory takes a sortie by one `staged_update`. Until then, its tablets only gain archived
+entries, and the records of a checkpoint that no plan names.
 """
 
+import logging
 import math
 import shutil
+import signal
 import sqlite3
-from collections.abc import Iterator, Sequence
-from contextlib import closing, contextmanager
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Final
@@ -22,9 +28,10 @@ from tilemesh.replication.archive.deadline import compute_closing_time
 from tilemesh.replication.registers.writes import Write
 from tilemesh.runtime.deployment.deployment import compute_flight_checksum, write_configs
 from tilemesh.runtime.deployment.host_assignment import assign_hosts
-from tilemesh.runtime.deployment.host_time import read_host_time, write_host_time
 from tilemesh.runtime.deployment.hosts_file import Host
 from tilemesh.runtime.deployment.node_config import NodeConfig, load_config
+from tilemesh.runtime.deployment.site_clock import SiteClock
+from tilemesh.runtime.deployment.sortie_output import publish_output, stage_output
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.history_files import (
     CARRIED_HISTORY_NAME,
@@ -33,13 +40,20 @@ from tilemesh.runtime.history_files import (
     open_history,
 )
 from tilemesh.runtime.json_files import write_json
-from tilemesh.runtime.launch.clock import read_uptime
 from tilemesh.runtime.launch.files import LaunchFiles, LaunchRecord
 from tilemesh.runtime.mission import Mission
-from tilemesh.runtime.node_files import lock_node_files
+from tilemesh.runtime.node_files import check_node_files, lock_node_files
 from tilemesh.runtime.options import DEFAULT_OPTIONS
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.sortie_preparation import load_registers, prepare_sortie, store_checkpoint
+from tilemesh.runtime.staged_update import (
+    apply_update,
+    commit_update,
+    has_committed_update,
+    lock_directory,
+    open_staging_directory,
+    sync_tree,
+)
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.launches import list_launches
 from tilemesh.scenario.loader import parse_scenario
@@ -48,6 +62,7 @@ from tilemesh.world.world import World
 
 _MIN_JOINED_S: Final = 30.0
 """Of writing, before the logs close."""
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -71,7 +86,7 @@ class SiteDirectory:
         self._tablet_files = {n: LaunchFiles(self.directory, plan, n) for n in plan.tablet_ids}
         self._tablet_files = {n: files for n, files in self._tablet_files.items() if files.record}
         """Of the tablets that have run from here."""
-        self._off_s, self._created_uptime_s = off_s, read_uptime()
+        self._clock = SiteClock(self.directory, plan, self._config.speed, off_s)
         self._gathered_writes: set[Write] = set()
 
     @property
@@ -85,24 +100,7 @@ class SiteDirectory:
                 f"no tablet has run from {self.directory.path}; pass the directory of one that "
                 "has the map"
             )
-        records = [files.record for files in self._tablet_files.values() if files.record]
-        recorded_s = max(record.mission_s for record in records)
-        if self._is_simulated:
-            speed = self._config.speed
-            measured_s = read_host_time(self.directory, speed)
-        else:
-            ages_s = [(record.mission_s, record.measure_age()) for record in records]
-            times_s = (mission_s + age_s for mission_s, age_s in ages_s if age_s is not None)
-            speed, measured_s = 1.0, max(times_s, default=None)
-        if measured_s is not None:
-            return max(measured_s, recorded_s)
-        if self._off_s is None:
-            raise ScenarioError(
-                f"this computer has restarted since the tablet of {self.directory.path} stopped at "
-                f"mission time {recorded_s:.0f} s, and its system clock may be wrong. State with "
-                "--off-for how many seconds ago that was"
-            )
-        return recorded_s + speed * (self._off_s + read_uptime() - self._created_uptime_s)
+        return self._clock.read_time()
 
     def extend_scenario(self, section: SortieSection, start_in_s: float) -> Scenario:
         """Return the scenario with a sortie like `section` that launches in `start_in_s`."""
@@ -141,6 +139,7 @@ class SiteDirectory:
         for source in sources:
             if len(self._list_matching_plans(source)) > self.sortie_count:
                 raise ScenarioError(f"{source.path} has a later sortie; adopt that with --from")
+            self._clock.add_lower_bound(self._open_clock(source).recorded_s)
         with self._lock_tablets():
             history = open_history(self._get_tablet_path(next(iter(self._tablet_files))), plan)
             for source in self.directory, *sources:
@@ -154,7 +153,7 @@ class SiteDirectory:
         self, world: World, hosts: Sequence[Host] | None, output: RunDirectory, allows_blank: bool
     ) -> PreparedSortie:
         """`world` has the scenario of `extend_scenario`, and `output` is for the new drones."""
-        output.check_unused()
+        self._check_unflown()
         number, earlier = self.sortie_count, self.plan
         scenario, world = world.scenario, world.select_sortie(number)
         plan = replace(
@@ -165,78 +164,94 @@ class SiteDirectory:
         config = self._assign_hosts(world, plan, hosts)
         if plan.sortie.has_logs and earlier.node_hosts:
             plan = replace(plan, node_hosts=config.node_hosts)
-        with self._lock_tablets():
-            tablet_id = plan.tablet_ids[earlier.tablet_ids.index(next(iter(self._tablet_files)))]
-            if plan.sortie.has_logs:
-                for name in plan.list_names(plan.drone_ids):  # Left by an attempt that failed.
-                    shutil.rmtree(self.directory.get_node_directory(name), ignore_errors=True)
-                mission = Mission(world, plan, self.directory.path, DEFAULT_OPTIONS)
-                checkpoint = prepare_sortie(mission, earlier, tablet_id, allows_blank=allows_blank)
-                load_registers(mission, self._gathered_writes)
-                plan = mission.plan
-            output.create(scenario, self.directory.read_plan().list_sorties()[0])
-            output.stamp_plan(plan)
-            for item in *self.directory.read_plan().list_sorties()[1:], plan:
-                output.write_plan(item)
-            mesh_plan = output.read_current_plan()
-            drone_ids = mesh_plan.drone_ids[-plan.drone_count :]
-            self._export_drones(output, mesh_plan, drone_ids)
-            write_configs(output, mesh_plan, config)
-            if plan.sortie.has_logs:
-                (output.path / CARRIED_HISTORY_NAME).mkdir()
-                carried = open_carried_history(output, plan)
-                store_checkpoint(carried, checkpoint)
-                carried.add_history(open_history(mission.get_database_path(tablet_id), plan))
-                # A failure to write `output` must not change a tablet.
-                self._prepare_tablets(output, plan, is_before_launch=True)
-            self._copy_plans(output)
+        with self._lock_tablets(), _open_interrupt_guard() as ignore_interrupts:
+            with stage_output(output) as staged_output, self._open_staging() as staging:
+                staged_output.create(scenario, self.directory.read_plan().list_sorties()[0])
+                mesh_plan = self._write_sortie(staged_output, world, plan, config, allows_blank)
+                self._stage_sorties(staged_output, staging)
+                self._clock.write_time(staging, self.read_time())
+                sync_tree(staging.path)
+                ignore_interrupts()
+                publish_output(output)
+                commit_update(self.directory.path)
+            self._finish_adoption(mesh_plan, self.read_time())
+        drone_ids = mesh_plan.drone_ids[-plan.drone_count :]
         return PreparedSortie(number, plan.sortie.launch_s, mesh_plan, config, drone_ids)
+
+    def measure_overrun(self, source: RunDirectory) -> float:
+        """Return by how much this tablet would make the swarm skip past the launch of `source`.
+
+        Measured times agree, so a tablet that has run past their launch is only late.
+        """
+        launch_s = self._list_matching_plans(source)[-1].sortie.launch_s
+        is_new = len(source.read_plan().list_sorties()) > self.sortie_count
+        is_estimated = is_new and self._open_clock(source).has_estimated_records
+        return max(0.0, self._clock.recorded_s - launch_s) if is_estimated else 0.0
 
     def adopt_sorties(self, source: RunDirectory) -> None:
         """Take the sorties of `source` that this directory lacks."""
         if len(self._list_matching_plans(source)) <= self.sortie_count:
             raise ScenarioError(f"{self.directory.path} has every sortie of {source.path}")
-        plan = source.read_current_plan()
         now = self.read_time() if self._tablet_files else math.inf
-        with self._lock_tablets():
-            if plan.sortie.number > self.plan.sortie.number:
-                self._prepare_tablets(source, plan, is_before_launch=now < plan.sortie.start_s)
-            for name in plan.list_names(plan.drone_ids) if self._is_simulated else ():
-                path = self.directory.get_node_directory(name)
-                shutil.copytree(source.get_node_directory(name), path, dirs_exist_ok=True)
-            self._copy_plans(source)
+        with self._lock_tablets(), _open_interrupt_guard() as ignore_interrupts:
+            with self._open_staging() as staging:
+                self._stage_sorties(source, staging)
+                stored_s = self._stage_adopted_time(self._open_clock(source), staging)
+                sync_tree(staging.path)
+                ignore_interrupts()
+                commit_update(self.directory.path)
+            self._finish_adoption(source.read_current_plan(), now, stored_s)
 
     @contextmanager
     def _lock_tablets(self) -> Iterator[None]:
-        """Also moves their clocks past the time for which they have been off."""
+        """Also refuses their files if they are of another mission."""
+        directory, tablet_ids = self.directory, tuple(self._tablet_files)
         try:
-            with lock_node_files(self.directory, self.plan, self._tablet_files):
+            with lock_directory(directory.path), lock_node_files(directory, self.plan, tablet_ids):
+                sortie_count = len(directory.read_plan().list_sorties())
+                if sortie_count != self.sortie_count or has_committed_update(directory.path):
+                    raise ScenarioError(f"another command has added a sortie to {directory.path}")
+                check_node_files(directory, self.plan, tablet_ids)
                 yield
-                if self._tablet_files:
-                    self._store_time(self.read_time())
         except (OSError, sqlite3.Error) as error:
-            raise ScenarioError(f"cannot prepare {self.directory.path}: {error}") from error
+            raise ScenarioError(f"cannot prepare {directory.path}: {error}") from error
 
-    def _store_time(self, mission_s: float) -> None:
-        if self._is_simulated:
-            write_host_time(self.directory, mission_s)
-        else:
-            for files in self._tablet_files.values():
-                files.advance_time(mission_s)
+    @contextmanager
+    def _open_staging(self) -> Iterator[RunDirectory]:
+        with open_staging_directory(self.directory.path) as path:
+            yield RunDirectory(path)
+
+    def _open_clock(self, source: RunDirectory) -> SiteClock:
+        return SiteClock(source, source.read_current_plan(), self._config.speed)
+
+    def _check_unflown(self) -> None:
+        for node_id in self._tablet_files:
+            path = self._get_tablet_path(node_id).with_suffix(f".archive-{self.sortie_count}")
+            if path.exists() and path.stat().st_size:
+                raise ScenarioError(
+                    f"{path} is of a sortie whose plan {self.directory.path} lacks. Adopt that "
+                    "with --from"
+                )
 
     def _assign_hosts(
         self, world: World, plan: MissionPlan, hosts: Sequence[Host] | None
     ) -> NodeConfig:
-        config = self._config
-        if plan.sortie.has_logs:
-            hosts = tuple(hosts or config.hosts)
-            node_hosts = tuple(assign_hosts(plan, len(hosts)))
-            checksum_m = compute_flight_checksum(world)
-            return replace(config, hosts=hosts, node_hosts=node_hosts, flight_checksum_m=checksum_m)
+        """The tablets keep their hosts, and every host its index."""
+        config, earlier = self._config, self.plan
         all_hosts = tuple(dict.fromkeys((*config.hosts, *(hosts or ()))))
-        indices = list(map(all_hosts.index, hosts or config.hosts))
-        joined_hosts = (indices[index % len(indices)] for index in range(plan.drone_count))
-        return replace(config, hosts=all_hosts, node_hosts=(*config.node_hosts, *joined_hosts))
+        tablet_hosts = [config.node_hosts[n] for n in earlier.tablet_ids]
+        earlier_hosts = {config.node_hosts[n] for n in earlier.drone_ids}
+        indices = list(map(all_hosts.index, hosts)) if hosts else sorted(earlier_hosts)
+        indices = [i for i in indices if i in earlier_hosts or i not in tablet_hosts] or indices
+        if not plan.sortie.has_logs:
+            joined_hosts = (indices[index % len(indices)] for index in range(plan.drone_count))
+            return replace(config, hosts=all_hosts, node_hosts=(*config.node_hosts, *joined_hosts))
+        if len(indices) < plan.drone_count:
+            assignment = assign_hosts(plan, len(indices))
+            indices = [indices[assignment[node_id]] for node_id in plan.drone_ids]
+        node_hosts = tablet_hosts[0], *indices[: plan.drone_count], *tablet_hosts[1:]
+        checksum_m = compute_flight_checksum(world)
+        return replace(config, hosts=all_hosts, node_hosts=node_hosts, flight_checksum_m=checksum_m)
 
     def _list_matching_plans(self, source: RunDirectory) -> Sequence[MissionPlan]:
         """Return the plans of `source`, unless one differs from this directory's."""
@@ -259,38 +274,105 @@ class SiteDirectory:
         path.parent.mkdir(exist_ok=True)
         return path
 
-    def _prepare_tablets(
-        self, source: RunDirectory, plan: MissionPlan, *, is_before_launch: bool
-    ) -> None:
-        """Once its shards have voted, a tablet must not look like one that never has."""
-        carried = open_carried_history(source, plan)
-        for earlier_id in self._tablet_files:
-            open_history(path := self._get_tablet_path(earlier_id), plan).add_history(carried)
-            if is_before_launch:
-                node_id = plan.tablet_ids[self.plan.tablet_ids.index(earlier_id)]
-                with closing(SqliteDisk(path, None, use_fsync=True)) as disk:
-                    prepare_tablet(disk, node_id, plan, self.read_time())
+    def _write_sortie(
+        self,
+        output: RunDirectory,
+        world: World,
+        plan: MissionPlan,
+        config: NodeConfig,
+        allows_blank: bool,
+    ) -> MissionPlan:
+        """Fill and sync the new drones' directory. Return the plan of the logs that they write."""
+        earlier, (_, *later_plans) = self.plan, self.directory.read_plan().list_sorties()
+        output.stamp_plan(plan)
+        if plan.sortie.has_logs:
+            tablet_path = self._get_tablet_path(next(iter(self._tablet_files)))
+            mission = Mission(world, plan, output.path, DEFAULT_OPTIONS)
+            checkpoint = prepare_sortie(mission, earlier, tablet_path, allows_blank=allows_blank)
+            load_registers(mission, self._gathered_writes)
+            plan = mission.plan
+            (output.path / CARRIED_HISTORY_NAME).mkdir()
+            carried = open_carried_history(output, plan)
+            store_checkpoint(carried, checkpoint)
+            carried.add_history(open_history(tablet_path, plan))
+        for item in *later_plans, plan:
+            output.write_plan(item)
+        mesh_plan = output.read_current_plan()
+        write_configs(output, mesh_plan, config)
+        self._write_drone_records(output, mesh_plan, mesh_plan.drone_ids[-plan.drone_count :])
+        sync_tree(output.path)
+        return mesh_plan
 
-    def _export_drones(
+    def _write_drone_records(
         self, output: RunDirectory, plan: MissionPlan, drone_ids: Sequence[int]
     ) -> None:
         """A drone on the hardware API keeps its disk only if it has a record of the launch."""
-        files = next(iter(self._tablet_files.values()))
+        files, now = next(iter(self._tablet_files.values())), self.read_time()
         assert files.record is not None
-        record = LaunchRecord(files.record.launch, self.read_time(), has_peers=True)
+        is_estimated = self._clock.is_estimated
+        record = LaunchRecord(files.record.launch, now, has_peers=True, is_estimated=is_estimated)
+        if self._is_simulated:
+            self._clock.write_time(output, now)
         for node_id, name in zip(drone_ids, plan.list_names(drone_ids), strict=True):
-            source, target = (d.get_node_directory(name) for d in (self.directory, output))
-            source.mkdir(exist_ok=True)
-            if self._is_simulated:
-                shutil.copytree(source, target)
-            else:
-                shutil.move(source, target)
+            output.get_node_directory(name).mkdir(exist_ok=True)
+            if not self._is_simulated:
                 LaunchFiles(output, plan, node_id).write_record(record)
 
-    def _copy_plans(self, source: RunDirectory) -> None:
-        """The plans come last, so that an interrupted command can be repeated."""
+    def _stage_sorties(self, source: RunDirectory, staging: RunDirectory) -> None:
+        """Also add the archives and the checkpoint of `source` to the tablets' own."""
         config, _ = load_config(source.path / "configs" / "tablet.json")
-        write_configs(self.directory, source.read_current_plan(), config)
-        write_json(self.directory.path / "scenario.json", source.read_scenario())
-        for plan in source.read_plan().list_sorties():
-            self.directory.write_plan(plan)
+        plan, plans = source.read_current_plan(), source.read_plan().list_sorties()
+        write_configs(staging, plan, config)
+        write_json(staging.path / "scenario.json", source.read_scenario())
+        has_launch = plan.launch_id == self.plan.launch_id  # A spare has the planned one.
+        for item in plans[self.sortie_count if has_launch else 0 :]:
+            staging.write_plan(item)
+        for name in plan.list_names(plan.drone_ids) if plan.launch_id == PLANNED_LAUNCH_ID else ():
+            if not self.directory.get_telemetry_path(name).exists():
+                shutil.copytree(source.get_node_directory(name), staging.get_node_directory(name))
+                if (path := self.directory.get_node_directory(name)).exists():
+                    shutil.rmtree(path)  # An earlier release leaves it after a failure.
+        for node_id in self._tablet_files if plan.sortie.number > self.plan.sortie.number else ():
+            history = open_history(self._get_tablet_path(node_id), plan)
+            history.add_history(open_carried_history(source, plan))
+
+    def _stage_adopted_time(self, source: SiteClock, staging: RunDirectory) -> float:
+        """Return the stored lower bound. It is this tablet's time only if both were measured."""
+        clock = self._clock
+        if not (self._tablet_files or clock.is_measured):
+            return 0.0
+        is_estimated = clock.is_estimated or source.has_estimated_records
+        stored_s = max(source.recorded_s, clock.recorded_s if is_estimated else clock.read_time())
+        clock.write_time(staging, stored_s, is_estimated=is_estimated)
+        return stored_s
+
+    def _finish_adoption(self, plan: MissionPlan, now: float, stored_s: float = math.inf) -> None:
+        """Without its first views and votes, a tablet starts like one that adopts after the launch.
+
+        Once its shards have voted, it must not look like one that never has.
+        """
+        apply_update(self.directory.path)
+        if plan.sortie.number == self.plan.sortie.number or now >= plan.sortie.start_s:
+            return
+        for earlier_id in self._tablet_files:
+            node_id = plan.tablet_ids[self.plan.tablet_ids.index(earlier_id)]
+            try:
+                path = self._get_tablet_path(earlier_id)
+                with closing(SqliteDisk(path, None, use_fsync=True)) as disk:
+                    prepare_tablet(disk, node_id, plan, min(now, stored_s))
+            except (OSError, sqlite3.Error) as error:
+                name = plan.get_node_name(node_id)
+                _logger.warning("%s will fetch the sortie's first views by radio: %s", name, error)
+
+
+@contextmanager
+def _open_interrupt_guard() -> Iterator[Callable[[], None]]:
+    """Yield a function that ignores Ctrl-C until the block ends, so a commit is reported."""
+    with ExitStack() as stack:
+
+        def ignore_interrupts() -> None:
+            if threading.current_thread() is threading.main_thread():
+                handler = signal.signal(signal.SIGINT, signal.SIG_IGN)
+                stack.callback(signal.signal, signal.SIGINT, handler)
+
+        yield ignore_interrupts

@@ -10,6 +10,7 @@ from tilemesh.runtime.json_files import read_versioned_json
 from tilemesh.runtime.processes.messages import Address
 from tilemesh.runtime.records import FORMAT_VERSION
 from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.staged_update import finish_update
 from tilemesh.scenario.errors import ScenarioError
 
 
@@ -31,8 +32,9 @@ class NodeConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
 def load_config(path: Path) -> tuple[NodeConfig, RunDirectory]:
     """Return a config and the run directory that contains it, once they prove to match."""
-    config = read_versioned_json(path, NodeConfig, FORMAT_VERSION)
     directory = RunDirectory(path.resolve().parent.parent)
+    finish_update(directory.path)
+    config = read_versioned_json(path, NodeConfig, FORMAT_VERSION)
     plan = directory.read_current_plan()
     if config.key != plan.key:
         raise ScenarioError(f"{path} and {directory.path}/plan.json are from different plans")

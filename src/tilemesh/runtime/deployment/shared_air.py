@@ -14,7 +14,7 @@ from dataclasses import dataclass, field
 from typing import Any, Final
 
 from tilemesh.protocol.geometry import Vector
-from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.radio import (
     RadioCommand,
     RadioEvent,
@@ -74,6 +74,11 @@ def bind_listener(address: Address) -> socket.socket:
     return listener
 
 
+def derive_air_key(plan: MissionPlan) -> bytes:
+    """Ids are per sortie, so the hosts of two sorties must not connect."""
+    return plan.frame_key if plan.sortie.number else plan.key
+
+
 class SharedAir:
     def __init__(
         self,
@@ -107,6 +112,10 @@ class SharedAir:
         self._remote_index = len(self._addresses)
         self._probes: dict[int, Stream[AirReply]] = {}
         self._probed_s, self._probe_index = -_PROBE_INTERVAL_S, 0
+
+    @property
+    def lacks_outage(self) -> bool:
+        return self._shared_clock.lacks_outage
 
     def close(self) -> None:
         """Close this process's descriptors, which ends no connection that another one holds."""

@@ -31,6 +31,8 @@ _LOGGER: Final = logging.getLogger(__name__)
 class ClockReading(NamedTuple):
     mission_s: float
     has_started: bool
+    lacks_outage: bool = False
+    """The time continues from the records before a reboot."""
 
 
 def read_min_time(directory: RunDirectory, names: Sequence[str]) -> float:
@@ -52,12 +54,15 @@ class SharedClock:
     def __init__(self, clock: WallClock, min_time_s: float) -> None:
         self.has_started = False
         self.is_synchronized = self._has_running_peer = False
+        self.lacks_outage = False
+        """Whether the time for which the nodes were off may be missing from the mission time."""
         self._clock, self._min_time_s = clock, min_time_s
         if min_time_s > max(0.0, clock.get_time()):
+            self.lacks_outage = -clock.get_lag(min_time_s) > MAX_LAG_S
             self._set_time(min_time_s)
 
     def get_reading(self) -> ClockReading:
-        return ClockReading(self._clock.get_time(), self.has_started)
+        return ClockReading(self._clock.get_time(), self.has_started, self.lacks_outage)
 
     def apply_reading(self, reading: ClockReading | None) -> None:
         if reading is None:
@@ -68,6 +73,8 @@ class SharedClock:
         lead_s = self._clock.get_lag(mission_s)
         is_behind, is_ahead = lead_s < 0, lead_s > _MAX_READING_AGE_S
         if (is_behind and reading.has_started) or (is_ahead and not self.has_started):
+            if abs(lead_s) > MAX_LAG_S:
+                self.lacks_outage = reading.lacks_outage
             self._set_time(mission_s)
 
     def limit_time(self, launch_s: float) -> None:
@@ -79,6 +86,7 @@ class SharedClock:
         # Hosts that are late for the launch together keep the earliest of their clocks.
         is_confirmed = self._has_running_peer if self._min_time_s else self.is_synchronized
         if not is_confirmed and self._clock.get_lag(limit_s) > MAX_LAG_S:
+            self.lacks_outage = self._min_time_s > 0
             self._set_time(limit_s)
 
     def _set_time(self, mission_s: float) -> None:

@@ -14,7 +14,7 @@ from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.deployment import read_config
 from tilemesh.runtime.deployment.frame_adapter import FrameAdapter
 from tilemesh.runtime.deployment.node_config import list_addresses
-from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener
+from tilemesh.runtime.deployment.shared_air import SharedAir, bind_listener, derive_air_key
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, LaunchBeacon, encode_beacon
 from tilemesh.runtime.processes.clock import WallClock
@@ -52,7 +52,7 @@ class UdpRadio:
         self._lower_addresses = AddressBook(addresses[: self.node_id])
         self._air = SharedAir(
             air,
-            config.key,
+            derive_air_key(plan),
             listener,
             self._lower_addresses,
             self._clock,

@@ -17,7 +17,7 @@ from typing import Final, Protocol
 from tilemesh.protocol.mission import Sortie
 from tilemesh.runtime.disk import copy_database, list_node_files
 from tilemesh.runtime.faults.events import list_fault_events
-from tilemesh.runtime.faults.shutdowns import find_landing_entrance
+from tilemesh.runtime.faults.shutdowns import find_landing_entrance, write_shutdown
 from tilemesh.runtime.faults.targets import LeaderLoads, is_counted, select_targets
 from tilemesh.runtime.lost_logs import LostLogWriter
 from tilemesh.runtime.lost_maps import save_lost_map
@@ -216,6 +216,7 @@ class FaultInjector:
             if entrance is None and directory.exists():
                 if mission.get_database_path(node_id).exists():
                     self._lost_logs.save_logs(name)
+                    write_shutdown(mission.directory, self.shutdowns[-1])
                 _remove_directory(directory)
 
     def _begin_fault(self, index: int) -> None:
@@ -295,6 +296,7 @@ class FaultInjector:
         directory = database_path.parent
         if kind != "crash":
             if node_id in self._mission.plan.tablet_ids:
+                self._lost_logs.save_archives(self._mission.names[node_id])
                 save_lost_map(
                     self._mission.directory,
                     self._mission.names[node_id],

@@ -5,10 +5,13 @@ from typing import Final
 
 from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.runtime.flight_log import read_legs
+from tilemesh.runtime.json_files import read_json, write_json
+from tilemesh.runtime.records import ShutdownRecord
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import World
 
 _MAX_ENTRANCE_DISTANCE_M: Final = 3.0
+_DIRECTORY_NAME: Final = "shutdowns"
 
 
 def find_landing_entrance(
@@ -21,3 +24,14 @@ def find_landing_entrance(
     if motion.get_phase(t) is not FlightPhase.LANDED or min(distances_m) > _MAX_ENTRANCE_DISTANCE_M:
         return None
     return distances_m.index(min(distances_m))
+
+
+def write_shutdown(directory: RunDirectory, record: ShutdownRecord) -> None:
+    """Call this before the disk is removed: a run that is killed writes no other record of that."""
+    (directory.path / _DIRECTORY_NAME).mkdir(exist_ok=True)
+    write_json(directory.path / _DIRECTORY_NAME / f"{record.node}.json", record)
+
+
+def read_shutdowns(directory: RunDirectory) -> list[ShutdownRecord]:
+    paths = sorted(directory.path.glob(f"{_DIRECTORY_NAME}/[!.]*.json"))
+    return [read_json(path, ShutdownRecord) for path in paths]

@@ -42,6 +42,10 @@ class LaunchRecord(msgspec.Struct, frozen=True):
     system_boot_id: str | None = None
     uptime_s: float = 0.0
     """Of the computer that wrote the record, at that time."""
+    outage_at_s: float | None = None
+    """The tablet resumed at this time after a restart of its computer, and lacks that outage."""
+    is_estimated: bool = False
+    """The time at which the sortie was prepared or adopted was not measured."""
 
     def measure_age(self) -> float | None:
         """Return None on another computer, and after a restart of this one."""
@@ -106,16 +110,13 @@ class LaunchFiles:
         with suppress(OSError):
             self.write_record(record)
 
-    def advance_time(self, mission_s: float) -> None:
-        """Let the next boot continue from `mission_s`, even if its driver's clock is reset."""
-        assert self.record is not None
-        self.write_record(replace(self.record, mission_s=max(mission_s, self.record.mission_s)))
-
-    def write_record(self, record: LaunchRecord) -> None:
+    def write_record(self, record: LaunchRecord, age_s: float = 0.0) -> None:
+        """`age_s` have passed since `record.mission_s`."""
         if not self._path.parent.exists():
             self._path.parent.mkdir(exist_ok=True)
             sync_path(self._directory.path)
-        record = replace(record, system_boot_id=read_system_boot_id(), uptime_s=read_uptime())
+        uptime_s = read_uptime() - age_s
+        record = replace(record, system_boot_id=read_system_boot_id(), uptime_s=uptime_s)
         write_json(self._path, record)
         self.record = record
 

@@ -30,6 +30,8 @@ _MAX_REQUEST_INTERVAL_S: Final = 1.5
 _ANNOUNCEMENT_INTERVAL_S: Final = 20.0
 _MAX_REPLY_DELAY_S: Final = 0.3
 _MAX_SKEW_S: Final = 1.0
+_MAX_AGE_ERROR_S: Final = 10.0
+"""A tablet that takes a time this far before its own reports the earlier ages as unknown."""
 _logger = logging.getLogger(__name__)
 
 
@@ -70,10 +72,11 @@ class Membership:
         self.has_launched = False
         """This boot drew `launch`, so no earlier boot has taken part in it."""
         self.has_unmeasured_outage = False
-        """This tablet resumed `launch` by its records, after a restart of its computer."""
+        """This tablet's time may lack an outage, as after a restart of its computer."""
         self.boot_count = 0
         """Increases whenever the node must start again, in another launch or at an earlier time."""
         self._record = record if record and record.launch else LaunchRecord(None)
+        self._outage_at_s = self._record.outage_at_s
         self._offset_s = 0.0
         """The mission time at the start of `clock`, once the node runs."""
         self._request: LaunchBeacon | None = None
@@ -94,8 +97,9 @@ class Membership:
         if self.state is not State.MEMBER:
             return self._record
         mission_s = self.get_time()
+        offset_s, outage_at_s = mission_s - self._clock.driver_s, self._outage_at_s
         return LaunchRecord(
-            self.launch, mission_s, mission_s - self._clock.driver_s, self.has_peers
+            self.launch, mission_s, offset_s, self.has_peers, outage_at_s=outage_at_s
         )
 
     def handle_beacon(self, beacon: LaunchBeacon) -> None:
@@ -184,6 +188,8 @@ class Membership:
     def _select_launch(self) -> None:
         """The tablet has heard no member of a launch that it may join."""
         request, launch, mission_s = self._request, self.launch, self.get_time()
+        if self._record.is_estimated:  # The swarm would skip to this time, and so its flight.
+            mission_s = min(mission_s, max(self._scheduled_s, self._get_min_time()))
         if request and request.launch == launch:
             mission_s = max(mission_s, request.mission_s)
         elif request and self._may_join(request.launch):
@@ -197,7 +203,8 @@ class Membership:
                 self._start_launch(0, self._clock.driver_s)
         elif self._command == "resume" or mission_s < self._scheduled_s:
             self._join_launch(launch, mission_s)
-            self.has_unmeasured_outage = self._record.measure_age() is None
+            if self._record.measure_age() is None:
+                self.has_unmeasured_outage, self._outage_at_s = True, self._record.mission_s
         else:
             self._refuse_records(launch)
 
@@ -230,6 +237,10 @@ class Membership:
             return
         if is_same:
             offset_s = max(offset_s, self._record.mission_s)
+            lost_s = self.get_time() - self._clock.elapsed_s - offset_s
+            self.has_unmeasured_outage = self._record.is_estimated and lost_s > _MAX_AGE_ERROR_S
+        else:
+            self._outage_at_s = None
         has_files = launch == (self.launch or PLANNED_LAUNCH)
         if has_files and self.state is State.ALONE and abs(self._offset_s - offset_s) < _MAX_SKEW_S:
             offset_s = max(offset_s, self._offset_s)

@@ -38,6 +38,7 @@ class NodeProcess:
         seed: str,
         get_time: Callable[[], float],
         are_records_durable: bool,
+        follows_unmeasured_outage: bool = False,
     ) -> None:
         self._codec = MessageCodec(mission.plan.key, Grant)
         self._seed, self._now = seed, now
@@ -50,6 +51,7 @@ class NodeProcess:
             disk=disk,
             are_records_durable=are_records_durable,
             waited_s=now if is_late_launch(mission, node_id, now) else 0.0,
+            follows_unmeasured_outage=follows_unmeasured_outage,
         )
         self._host.run_tablet_hook(get_time)
 

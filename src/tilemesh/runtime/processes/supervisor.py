@@ -23,7 +23,7 @@ import msgspec
 
 from tilemesh.runtime.deployment.address_book import AddressBook
 from tilemesh.runtime.deployment.host_time import write_host_time
-from tilemesh.runtime.deployment.shared_air import SharedAir
+from tilemesh.runtime.deployment.shared_air import SharedAir, derive_air_key
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.faults.targets import LeaderLoads
 from tilemesh.runtime.line_files import TelemetryTail
@@ -96,14 +96,17 @@ class Supervisor:
         self._children: dict[int, _Child] = {}
         self._paused_ids: set[int] = set()
         self._clock = WallClock(mission.options.speed or 1.0, peers and peers.start_unix_s)
+        self._min_time_s = read_min_time(mission.directory, names) if peers else 0.0
+        self._outage_ids: set[int] = set()
+        """The nodes whose next boot is the first after an outage that the time may lack."""
         self._shared_air = peers and SharedAir(
             mission.air,
-            mission.plan.key,
+            derive_air_key(mission.plan),
             peers.listener,
             peers.lower_addresses,
             self._clock,
             lambda t: {n: mission.positions.get_position(n, t) for n in self._children},
-            min_time_s=read_min_time(mission.directory, names),
+            min_time_s=self._min_time_s,
         )
         self._uses_system_clock = bool(peers and peers.uses_system_clock)
         self._exchange = Exchange(self._shared_air or mission.air, mission.plan.key, sockets)
@@ -162,11 +165,15 @@ class Supervisor:
             connection.close()
             self._close_inherited_descriptors(node_id)
             get_time, is_durable = self._shared_time.get_time, self._shared_air is not None
-            process = NodeProcess(self._mission, node_id, self._now, seed, get_time, is_durable)
+            follows_outage = node_id in self._outage_ids
+            process = NodeProcess(
+                self._mission, node_id, self._now, seed, get_time, is_durable, follows_outage
+            )
             process.run(self._sockets[node_id], self._exchange.report_socket, child_connection)
 
         self._children[node_id] = _Child(fork_process(run_node), connection)
         child_connection.close()
+        self._outage_ids.discard(node_id)
         self._exchange.add_node(node_id, seed)
 
     def kill_node(self, node_id: int) -> None:
@@ -200,11 +207,13 @@ class Supervisor:
                 radio_socket.close()
 
     def _start_mission(self) -> None:
-        injector = self._control.injector
+        injector, outage_at_s = self._control.injector, None
         if self._shared_air is not None:
             has_other_hosts = len(self._local_ids) < len(self._mission.node_ids)
             launch_s = self._mission.start_s if self._uses_system_clock else None
             self._shared_air.synchronize_clock(has_other_hosts, launch_s)
+            if self._shared_air.lacks_outage:
+                self._outage_ids, outage_at_s = set(self._local_ids), self._min_time_s or None
             self._skip_to_clock()
             injector.skip_until(self._clock.get_time())
         for node_id in self._local_ids:
@@ -219,7 +228,7 @@ class Supervisor:
             time.sleep(min(-lag_s, self._mission.host_interval_s))
         if self._shared_air is not None:
             self._skip_to_clock()
-            write_host_time(self._mission.directory, self._clock.get_time())
+            write_host_time(self._mission.directory, self._clock.get_time(), outage_at_s)
 
     def _skip_to_clock(self) -> None:
         interval_s = self._mission.host_interval_s
