@@ -3,6 +3,7 @@
 import json
 import math
 import signal
+import time
 
 import httpx
 import numpy as np
@@ -24,6 +25,8 @@ from tilemesh.world.world import load_building
 
 EXPLORING = "swarm.navigation=explore"
 MIN_EXPLORED_SHARE = 0.9
+MAX_RECALL_S, MAX_LANDING_S = 45, 84
+"""In mission time, which follows the physics. The recall is due at about 25 s."""
 TIMEOUT_S = 900
 """It only ends a test that hangs."""
 
@@ -108,7 +111,7 @@ def measure_distances(plan, path):
 
 
 def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path):
-    """A slow host slows the physics and not the mission's clock, so no step waits for a time."""
+    """Real processes do not repeat a flight, so each step waits for an event, not for a time."""
 
     def request_page(path, method="GET", **options):
         assert process.poll() is None, process.stdout.read()
@@ -120,7 +123,8 @@ def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path)
         return [measure_distances(plan, directory.get_pose_log_path(name)) for name in scout_names]
 
     def has_explored():
-        return request_page("api/progress")[0]["explored_share"] > MIN_EXPLORED_SHARE
+        is_due = directory.read_final_telemetry("tablet")[-1].t > MAX_RECALL_S
+        return request_page("api/progress")[0]["explored_share"] > MIN_EXPLORED_SHARE or is_due
 
     def has_landed():
         progress = request_page("api/flight-order")
@@ -151,6 +155,8 @@ def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path)
         distances_m, heights_m = measure_distances(plan, directory.get_trajectory_path(name))
         assert distances_m.max() > 3 > distances_m[-1]
         assert heights_m[-1] < 0.3
+        rows = np.loadtxt(directory.get_trajectory_path(name), delimiter=",", skiprows=1)
+        assert rows[heights_m >= 0.3, 0].max() < MAX_LANDING_S
     scores = (directory.path / "scores.jsonl").read_text().splitlines()
     (floor,) = json.loads(scores[-1])["floors"]
     assert floor["recall"] > 0.8
@@ -160,10 +166,15 @@ def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path)
     assert counters.sent_bytes["delta"] > 0
 
 
-def test_mission_ends_at_its_duration_and_is_scored(tmp_path, tiny_path):
+def test_mission_outlasts_a_stall_of_the_physics_and_is_scored_at_its_end(tmp_path, tiny_path):
     directory = RunDirectory(tmp_path / "run")
     with start_swarm(directory, tiny_path, "duration_s=20", "drain_s=4") as process:
+        wait_until(lambda: process.poll() is not None or directory.read_final_telemetry("tablet"))
+        process.send_signal(signal.SIGSTOP)
+        time.sleep(12)  # Longer than the devices' timeouts.
+        process.send_signal(signal.SIGCONT)
         output, _ = process.communicate()
     assert process.returncode == 0, output
+    assert "restart its node" not in output
     assert "The audit found no broken promise" in output
     assert directory.read_run().end_reason == "timeout"

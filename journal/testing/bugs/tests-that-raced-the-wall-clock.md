@@ -6,7 +6,7 @@ while a process's start and MuJoCo's physics follow the processor.
 
 | Test | It depended on | Now |
 |---|---|---|
-| MuJoCo's recall | Exploring by 45 s and landing by 84 s, which an idle host reached at 79 s | It waits for the distance, the explored share, every drone's confirmation and the landing, and then sends SIGINT. It also requires the page before any scout's first pose |
+| MuJoCo's recall | The physics holding real time, and a return within 39 s that took 34 s on an idle host | [Mission time follows the physics](../../runtime/bugs/slow-physics-grounded-the-swarm.md). The recall follows the exploration, at 45 s at the latest, and the scouts must still land by 84 s. The test waits for every drone's confirmation, and then sends SIGINT. It also requires the page before any scout's first pose |
 | MuJoCo's end | | A short mission of its own ends at its duration, with exit code 0 and a clean audit |
 | Drivers beside `tilemesh node` | Starting within 30 s of `plan`, or the scout counts as restarted, and writing within 40 or 50 s | The planned launch is a day ahead. Once all have booted, the test reports second 0 to the air, as a host with an earlier clock would. After the awaited events it reports the end in the same way |
 | Radios without a transceiver, and the site example | Booting within 5 s | Their clocks start after the boots |
@@ -20,6 +20,5 @@ while a process's start and MuJoCo's physics follow the processor.
 
 To score an interrupted flight, `tilemesh mujoco` now writes `run.json` after Ctrl-C, as `tilemesh run` does.
 
-The MuJoCo test no longer bounds the time of the exploration and of the return, since a stalled physics makes mission time meaningless. The simulated tests of homing bound it.
-
 A first version waited for every node's telemetry before the launch, and hung: a host's nodes write none before second 0, and drivers without such a host exchange no frame while their clocks stand.
+Hosts in lockstep cannot be launched by a report of second 0 either: the first waits for the second, which learns the time only from the answer.

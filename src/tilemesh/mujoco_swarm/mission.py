@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from pathlib import Path
@@ -14,6 +15,7 @@ from typing import Final
 
 from tilemesh.adapters.config import DevicesConfig, format_devices
 from tilemesh.adapters.node import READY_TEXT
+from tilemesh.mujoco_swarm.physics_clock import PhysicsClock
 from tilemesh.mujoco_swarm.swarm import LOOPBACK, RADIO_CONFIG, MujocoSwarm
 from tilemesh.runtime.deployment.deployment import plan_deployment
 from tilemesh.runtime.deployment.hosts_file import Host
@@ -23,8 +25,9 @@ from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.world.world import World
 
-_NODE_COMMAND: Final = (sys.executable, "-c", "from tilemesh.cli.main import main; main()", "node")
+_NODE_COMMAND: Final = (sys.executable, "-P", "-m", "tilemesh.cli.mujoco_node")
 _PROGRESS_INTERVAL_S: Final = 10.0
+_POLL_INTERVAL_S: Final = 0.02
 _END_TIMEOUT_S: Final = 60.0
 """After the tablet's end. A drone that never heard it would wait for a whole mission."""
 _STOP_TIMEOUT_S: Final = 10.0
@@ -39,6 +42,7 @@ class _NodeProcess:
         name: str,
         config: DevicesConfig,
         options: Sequence[str],
+        clock: PhysicsClock,
         report: Callable[[str], None],
     ) -> None:
         """`report` gets the lines that the node prints."""
@@ -48,7 +52,8 @@ class _NodeProcess:
         paths = "--config", devices_path.with_suffix(".json"), "--devices", devices_path
         set_option = ctypes.CDLL(None).prctl
         self.process = subprocess.Popen(
-            [*_NODE_COMMAND, *paths, *options],
+            [*_NODE_COMMAND, str(clock.descriptor), "node", *paths, *options],
+            pass_fds=[clock.descriptor],
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
             text=True,
@@ -97,21 +102,28 @@ def fly_swarm(
         names = plan.list_names(plan.drone_ids)
         nodes: list[_NodeProcess] = []
         stack.callback(_stop_nodes, nodes)
+        stack.callback(swarm.clock.close)
         for name, config in zip(names, swarm.configs, strict=True):
-            nodes.append(_NodeProcess(directory, name, config, (), report))
+            nodes.append(_NodeProcess(directory, name, config, (), swarm.clock, report))
         while not all(node.is_ready for node in nodes):
             swarm.run_tick()
             if failed := next((node for node in nodes if node.process.poll() is not None), None):
                 raise ScenarioError(f"{failed.name} ended before the launch")
         for name in reversed(plan.list_names(plan.tablet_ids)):
             config = DevicesConfig(RADIO_CONFIG)
-            nodes.insert(0, _NodeProcess(directory, name, config, tablet_options, report))
-        first_stall_s, start_s = swarm.stall_s, swarm.time_s
+            node = _NodeProcess(directory, name, config, tablet_options, swarm.clock, report)
+            nodes.insert(0, node)
+        # The drones' time stands still meanwhile, since they await a launch only for so long.
+        while not all(node.is_ready or node.process.poll() is not None for node in nodes):
+            time.sleep(_POLL_INTERVAL_S)
+        swarm.run_tick()
+        first_stall_s, start_s = swarm.clock.stall_s, swarm.time_s
         end_reason: EndReason = "interrupted"
         with suppress(KeyboardInterrupt):
             _run_physics(swarm, nodes, report)
             end_reason = "timeout"
-        stall_share = measure_stall_share(swarm.stall_s - first_stall_s, swarm.time_s - start_s)
+        stall_s = swarm.clock.stall_s - first_stall_s
+        stall_share = measure_stall_share(stall_s, swarm.time_s - start_s)
     report(_describe_flight(swarm, names, stall_share))
     directory.write_run(_create_record(world, directory, nodes, stall_share, end_reason))
     if end_reason == "interrupted":
@@ -156,7 +168,7 @@ def _create_record(
     stall_share: float,
     end_reason: EndReason,
 ) -> RunRecord:
-    """A stall only slows the drones, so it does not make the run invalid."""
+    """A stall holds the nodes too, so it does not make the run invalid."""
     records = {node.name: directory.read_final_telemetry(node.name) for node in nodes}
     if not any(records.values()):
         if end_reason == "interrupted":

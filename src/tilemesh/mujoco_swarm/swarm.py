@@ -26,8 +26,10 @@ from tilemesh.graphics.pinhole import compute_pixel_rays, compute_rotation
 from tilemesh.mujoco_swarm.airframes import HALF_HEIGHT_M, STEP_S, Airframes
 from tilemesh.mujoco_swarm.autopilot import Autopilot, Estimate
 from tilemesh.mujoco_swarm.camera import CameraTopics, create_pose
+from tilemesh.mujoco_swarm.physics_clock import PhysicsClock
 from tilemesh.mujoco_swarm.renderer import Renderer
 from tilemesh.protocol.geometry import Vector
+from tilemesh.runtime.launch.clock import read_system_uptime
 from tilemesh.scenario.schema import Scenario
 from tilemesh.world.building import Building
 
@@ -37,13 +39,13 @@ _DOMAIN_ID: Final = 9
 """Not the default one, in which the user's own ROS nodes may run."""
 _TICK_STEP_COUNT: Final = 5
 _TICK_S: Final = _TICK_STEP_COUNT * STEP_S
-_MAX_LAG_S: Final = 0.25
-"""Beyond this, the physics skips time, and counts a stall."""
 _MAX_CAMERA_DELAY_S: Final = 0.2
 """The physics waits for a slower image, so that a slow host does not change the camera."""
 _TIMEOUT_S: Final = 10.0
-"""For all devices. They share a computer with all nodes, and stand still when it stalls."""
+"""For all devices, in the time of the physics. They share a computer with all nodes."""
 _STARTUP_TIMEOUT_S: Final = 120.0
+_LEASE_S: Final = 600
+"""DDS keeps wall time, so its subscribers must not forget the cameras during a stall."""
 _MAX_PAD_DEPTH_M: Final = 1.25
 _BODY_FROM_FRD: Final = np.diag([1.0, -1, -1])
 
@@ -127,7 +129,7 @@ class MujocoSwarm:
         )
         yaws_rad = np.random.default_rng(scenario.seed).uniform(-math.pi, math.pi, count)
         self._airframes = Airframes(building, (x, y, z), yaws_rad)
-        self._participant = Participant(_DOMAIN_ID, LOOPBACK)
+        self._participant = Participant(_DOMAIN_ID, LOOPBACK, _LEASE_S)
         self._drones = [
             _Drone(index, scenario, (x, y, z + HALF_HEIGHT_M), self._participant, stack)
             for index in range(count)
@@ -136,7 +138,8 @@ class MujocoSwarm:
         self.autopilots = [drone.autopilot for drone in self._drones]
         self.contacts: dict[int, Vector] = {}
         """By index, where a drone first touched the building while it followed its node."""
-        self.stall_s, self._start_at = 0.0, time.monotonic()
+        self.clock, self._start_s = PhysicsClock(), read_system_uptime()
+        self.clock.advance_to(self._start_s)
         focal_px = section.focal_length_pixels
         self._intrinsics = focal_px, focal_px, (section.width - 1) / 2, (section.height - 1) / 2
         rays = compute_pixel_rays(section.width, section.height, self._intrinsics).astype(
@@ -156,9 +159,7 @@ class MujocoSwarm:
             if drone.rendering and self.time_s > drone.exposed_at + _MAX_CAMERA_DELAY_S:
                 drone.rendering.result()
                 drone.rendering = None
-        lag_s = time.monotonic() - self._start_at - self.stall_s - self.time_s
-        self.stall_s += max(0.0, lag_s - _MAX_LAG_S)
-        time.sleep(max(0.0, -lag_s))
+        time.sleep(self.clock.advance_to(self._start_s + self.time_s))
         touching_indices = self._airframes.list_touching_drones()
         for index, drone in enumerate(self._drones):
             self._exchange_messages(index, drone)

@@ -26,6 +26,7 @@ from tilemesh.adapters.mavlink.guidance import SETPOINT_INTERVAL_S, Guidance, St
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import FlightState
 from tilemesh.protocol.mission import NavigationSpec
+from tilemesh.runtime.launch.clock import read_uptime
 
 _READ_BYTES: Final = 65_535
 _MAX_READ_COUNT: Final = 256
@@ -163,10 +164,11 @@ class MavlinkFlight:
         return self._closing_deadline < (time.monotonic() if is_landing_due else math.inf)
 
     def _run_guidance(self) -> None:
-        guidance, polled_at, is_reported = self._guidance, time.monotonic(), False
+        guidance, polled_at, is_reported = self._guidance, read_uptime(), False
         while not self._has_closed():
-            time.sleep(max(0.0, polled_at + SETPOINT_INTERVAL_S - time.monotonic()))
-            now = time.monotonic()
+            time.sleep(max(0.0, polled_at + SETPOINT_INTERVAL_S - read_uptime()))
+            if (now := read_uptime()) <= polled_at:
+                continue
             try:
                 self._run_cycle(now - polled_at)
             except Exception as error:  # Without this thread, the pose would freeze unnoticed.

@@ -40,6 +40,7 @@ _DOMAIN_XML: Final = """<CycloneDDS><Domain Id="any">
 <Discovery>
   <ParticipantIndex>auto</ParticipantIndex>
   <MaxAutoParticipantIndex>{max_index}</MaxAutoParticipantIndex>
+  <LeaseDuration>{lease_s}s</LeaseDuration>
   <Peers><Peer Address="{interface}"/></Peers>
 </Discovery>
 <Internal><SocketReceiveBufferSize max="16MB"/></Internal>
@@ -49,9 +50,10 @@ _DOMAIN_XML: Final = """<CycloneDDS><Domain Id="any">
 class Participant:
     """On a loopback `interface`, discovery is unicast, and nothing leaves this computer."""
 
-    def __init__(self, domain_id: int, interface: str) -> None:
+    def __init__(self, domain_id: int, interface: str, lease_s: int = 10) -> None:
+        """Peers forget it after `lease_s` of silence. The default is that of Cyclone DDS."""
         try:
-            self._domain = _create_domain(domain_id, interface)
+            self._domain = _create_domain(domain_id, interface, lease_s)
             self._participant = DomainParticipant(domain_id)
         except DDSException as error:
             raise DeviceError(
@@ -110,11 +112,13 @@ class Publisher:
 
 
 @cache
-def _create_domain(domain_id: int, interface: str) -> Any:
+def _create_domain(domain_id: int, interface: str, lease_s: int) -> Any:
     """A process configures each domain once."""
     multicast = "false" if ipaddress.IPv4Address(interface).is_loopback else "true"
     max_index = MAX_PARTICIPANT_COUNT
-    xml = _DOMAIN_XML.format(interface=interface, multicast=multicast, max_index=max_index)
+    xml = _DOMAIN_XML.format(
+        interface=interface, lease_s=lease_s, multicast=multicast, max_index=max_index
+    )
     return Domain(domain_id, xml)
 
 

@@ -11,9 +11,23 @@ _MIN_STEP_S: Final = 2.0
 """A driver's clock that gains this much on the system's monotonic one at once has been set."""
 
 
-def read_uptime() -> float:
+def read_system_uptime() -> float:
     """It cannot be set, and continues while the system is suspended."""
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+_uptime_source = read_system_uptime
+
+
+def read_uptime() -> float:
+    """Return the time by which a node and its devices run."""
+    return _uptime_source()
+
+
+def set_uptime_source(source: Callable[[], float]) -> None:
+    """Replace the system's uptime in this process by that of simulated devices."""
+    global _uptime_source
+    _uptime_source = source
 
 
 def read_system_boot_id() -> str | None:
