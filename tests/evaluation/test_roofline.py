@@ -135,6 +135,10 @@ def test_wait_for_copies_to_spread_is_not_blamed_on_the_mesh(mission, end_s, exp
     assert f"to spread over floors from 40 to {end_s} s" in explanation
 
 
+def test_wait_of_an_instant_is_no_possible_cause(mission):
+    assert explain_late_map(mission, withholding_times_s=[14.0, 14.25]).binding == "mesh"
+
+
 @pytest.mark.parametrize("fault", ["kind='wipe'", "kind='rollback', rollback_s=50"])
 def test_samples_from_before_the_loss_of_the_tablets_disk_are_kept(tmp_path, fault):
     faults = f"faults=[{{at_s=62, target='tablet', duration_s=1, {fault}}}]"

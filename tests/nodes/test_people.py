@@ -1,5 +1,6 @@
 """Reports of people on their two ways to a tablet: as alerts, and through the shards' logs."""
 
+import itertools
 import math
 import random
 from types import SimpleNamespace
@@ -20,8 +21,9 @@ from tilemesh.nodes.tablet.people import PersonTable
 from tilemesh.protocol.messages import Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID, Sortie
 from tilemesh.protocol.pose_error import PoseState
-from tilemesh.replication.registers.messages import RegisterReply
+from tilemesh.replication.registers.messages import RegisterReply, RegisterRequest
 from tilemesh.replication.registers.writes import Registers, Writer
+from tilemesh.viewer.marker_numbers import BlockSequence, TabletSlot
 
 FIGURE_COUNT = 4
 """All of the small world's."""
@@ -149,6 +151,34 @@ def test_number_is_shown_only_once_saved_and_is_written_to_new_holders():
     for item in later, later, other:
         item.exchange_numbers(holders)
     assert later.get_numbers() == other.get_numbers() == {0: 101, 4: 102, 8: 103}
+
+
+def test_people_after_a_recovery_get_no_number_that_only_lost_holders_knew():
+    lost, moved, holders = FakeClient(1), FakeClient(2), Registers()
+    BlockSequence(0, TabletSlot()).skip_blocks(moved.registers, random.Random(1))
+    for x, (client, registers) in enumerate([(lost, Registers()), (moved, holders)]):
+        client.table.add_reports(0.0, [create_report(4 * x, 0)])
+        for _ in range(2):
+            client.exchange_numbers(registers)
+    assert lost.get_numbers()[0] + 1000 < moved.get_numbers()[4]
+
+
+def test_person_whom_only_a_replica_has_seen_outlasts_a_wipe_after_the_receipt(start_swarm):
+    swarm, report = start_swarm("swarm.navigation=explore"), create_report(-9, -9)
+    swarm.run_for(20)
+    search = swarm.get_node(swarm.replica_ids[0])._search
+    search._detector.pop_reports = Mock(
+        side_effect=itertools.chain([[report]], itertools.repeat([]))
+    )
+    search.deadline_s = swarm.now
+    swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, RegisterRequest)
+    swarm.run_for(10)
+    assert report in [candidate.anchor for candidate in list_candidates(swarm)]
+    drop_messages(swarm)
+    swarm.restart_node(TABLET_ID, wipes_disk=True)
+    swarm.run_for(40)
+    assert report in [candidate.anchor for candidate in list_candidates(swarm)]
+    assert search.is_drained
 
 
 def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swarm):

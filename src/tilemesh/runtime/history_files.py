@@ -13,7 +13,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.archive.disk_import import import_replica_logs
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.registers.holder import read_stored_writes
-from tilemesh.replication.registers.writes import Write, is_operator_state
+from tilemesh.replication.registers.writes import Namespace, Write, is_operator_state
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import open_node_file
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
@@ -38,7 +38,7 @@ def import_replica_disks(
 ) -> set[Write]:
     """Add the logs and the checkpoint on those disks of the last sortie that `directory` has.
 
-    Return the operator's writes on them, which a lost tablet may have saved.
+    Return the operator's writes and the people on them, which a lost tablet may have saved.
     """
     plan, writes = history.plan, set[Write]()
     sortie = plan.sortie.number
@@ -53,4 +53,4 @@ def import_replica_disks(
                 writes.update(read_stored_writes(database))
         except (sqlite3.DatabaseError, ForeignDataError) as error:
             _logger.warning("Cannot read the disk of %s: %s", name, error)
-    return {write for write in writes if is_operator_state(write.key)}
+    return {w for w in writes if is_operator_state(w.key) or w.key[0] == Namespace.PERSON_NUMBER}

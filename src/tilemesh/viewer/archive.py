@@ -20,10 +20,9 @@ from tilemesh.runtime.disk import connect_read_only
 from tilemesh.runtime.node_files import check_tablet_files
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
 from tilemesh.runtime.tablet_views import TABLET_NAME, check_model, select_tablet
+from tilemesh.viewer.record_spans import read_record_span, read_record_spans, select_longest_record
 
 MAX_MARKERS_AGE_S: Final = 20.0
-MAX_RECORD_AGE_S: Final = 5.0
-"""A running tablet stores a status every second."""
 _INDEX_ERROR_CODES: Final = (sqlite3.SQLITE_IOERR_SHMOPEN, sqlite3.SQLITE_IOERR_SHMSIZE)
 _NO_INODE: Final = -1
 """Makes each read try to open the file in place of its copy."""
@@ -99,21 +98,22 @@ class Snapshot:
 def find_tablet_directory(run_directory: Path, tablet: int | None = None) -> Path:
     """Raises ValueError unless `run_directory` holds a map that this release can decode.
 
-    `tablet` is a tablet's number; None selects the lowest one that ran to the end.
+    `tablet` is a tablet's number; None selects the lowest one that has the longest record.
     """
     directory = RunDirectory(run_directory)
     name = TABLET_NAME
     if (directory.path / "plan.json").exists():
         name = select_tablet(directory, tablet)
         if tablet is None:
-            times = read_last_status_times(directory)
-            name = next(
-                (n for n in times if times[n] >= max(times.values()) - MAX_RECORD_AGE_S), name
-            )
+            name = select_longest_record(read_record_spans(directory)) or name
     path = directory.get_database_path(name)
+    if not path.is_file() and (directory.path / "plan.json").exists():
+        raise ValueError(
+            f"{name} has no disk in {run_directory}, as after its loss: {path} is missing"
+        )
     if not path.is_file():
         raise ValueError(f"{run_directory} is not a run directory: {path} is missing")
-    if directory.is_remote(name) and _read_last_status_time(path) is None:
+    if directory.is_remote(name) and read_record_span(path) is None:
         raise ValueError(
             f"{run_directory} has only the tablet's launch disk: it has not started, or runs on "
             "another host. Use that host's directory, or `collect` them all"
@@ -139,22 +139,6 @@ def _has_stale_markers(status: SwarmStatus) -> bool:
     """No tablet saves a marker after the closing time."""
     end_s = min(status.t, status.archive.closing_s if status.archive else math.inf)
     return end_s - status.markers_read_at > MAX_MARKERS_AGE_S
-
-
-def read_last_status_times(directory: RunDirectory) -> dict[str, float]:
-    """Return the time of each tablet's last status, by name and in the order of their numbers."""
-    plan = directory.read_plan()
-    paths = {name: directory.get_database_path(name) for name in plan.list_names(plan.tablet_ids)}
-    times = {name: _read_last_status_time(path) for name, path in paths.items() if path.is_file()}
-    return {name: t for name, t in times.items() if t is not None}
-
-
-def _read_last_status_time(path: Path) -> float | None:
-    """A launch disk has none."""
-    with suppress(*DATABASE_ERRORS), closing(connect_read_only(path)) as database:
-        if status := TabletStore(database).read_status():
-            return status.t
-    return None
 
 
 class MapArchive:

@@ -15,14 +15,12 @@ from typing import Final, NamedTuple
 
 import msgspec
 
-from tilemesh.nodes.tablet.people import SORTIE_NUMBER_COUNT
+from tilemesh.nodes.tablet.people import MARKER_BLOCK_SIZE, SORTIE_NUMBER_COUNT, SORTIE_RANGE_STRIDE
 from tilemesh.replication.registers.writes import Namespace, Registers, Write
 from tilemesh.viewer.markers import list_issued_numbers
 
-_BLOCK_SIZE: Final = 10
-_RANGE_BLOCK_COUNT: Final = SORTIE_NUMBER_COUNT // _BLOCK_SIZE
-_RANGE_STRIDE: Final = 100 * _RANGE_BLOCK_COUNT
-"""In blocks. Sortie 2 has the numbers 2,001 to 3,000, then those from 102,001, and so on."""
+_RANGE_BLOCK_COUNT: Final = SORTIE_NUMBER_COUNT // MARKER_BLOCK_SIZE
+_RANGE_STRIDE: Final = SORTIE_RANGE_STRIDE // MARKER_BLOCK_SIZE
 _RECOVERY_SKIP_RANGE: Final = (_RANGE_BLOCK_COUNT, 9 * _RANGE_BLOCK_COUNT)
 _RESERVE_COUNT: Final = 20
 """A tablet that loses contact can still issue at least this many numbers."""
@@ -51,11 +49,11 @@ class BlockSequence(NamedTuple):
     def find_unused_number(self, registers: Registers, min_number: int) -> int:
         """Return a number above `min_number`, for a file that no node replicates."""
         last_number = max(self._find_last_number(registers), min_number)
-        if last_number % _BLOCK_SIZE and self._has_number(last_number):
-            index = self._get_index(last_number // _BLOCK_SIZE)
+        if last_number % MARKER_BLOCK_SIZE and self._has_number(last_number):
+            index = self._get_index(last_number // MARKER_BLOCK_SIZE)
             if index % self.tablet.tablet_count == self.tablet.number:
                 return last_number + 1
-        starts = (block * _BLOCK_SIZE for block in self.iterate_unused_blocks(registers))
+        starts = (block * MARKER_BLOCK_SIZE for block in self.iterate_unused_blocks(registers))
         return next(start for start in starts if start >= min_number) + 1
 
     def skip_blocks(self, registers: Registers, generator: random.Random) -> None:
@@ -65,13 +63,13 @@ class BlockSequence(NamedTuple):
 
     def _find_next_index(self, registers: Registers) -> int:
         last_number = self._find_last_number(registers)
-        return self._get_index((last_number - 1) // _BLOCK_SIZE) + 1 if last_number else 0
+        return self._get_index((last_number - 1) // MARKER_BLOCK_SIZE) + 1 if last_number else 0
 
     def _find_last_number(self, registers: Registers) -> int:
         return max(filter(self._has_number, _list_used_numbers(registers)), default=0)
 
     def _has_number(self, number: int) -> bool:
-        offset = (number - 1) // _BLOCK_SIZE - self._get_block(0)
+        offset = (number - 1) // MARKER_BLOCK_SIZE - self._get_block(0)
         return offset >= 0 and offset % _RANGE_STRIDE < _RANGE_BLOCK_COUNT
 
     def _get_block(self, index: int) -> int:
@@ -108,8 +106,8 @@ class NumberPool(msgspec.Struct):
             if list(registers.get_siblings(claim.key).values()) != [claim]:
                 continue
             if claim.compute_id() in saved_ids:
-                first_number = block * _BLOCK_SIZE + 1
-                self.free_numbers += tuple(range(first_number, first_number + _BLOCK_SIZE))
+                first_number = block * MARKER_BLOCK_SIZE + 1
+                self.free_numbers += tuple(range(first_number, first_number + MARKER_BLOCK_SIZE))
                 self.has_first_block |= block == 0
             else:
                 open_blocks.append(block)
@@ -123,14 +121,14 @@ class NumberPool(msgspec.Struct):
         generator: random.Random,
     ) -> None:
         """Claim blocks of `sequence`, for `required_count` numbers and the reserve."""
-        expected_count = len(self.free_numbers) + _BLOCK_SIZE * len(self.claimed_blocks)
+        expected_count = len(self.free_numbers) + MARKER_BLOCK_SIZE * len(self.claimed_blocks)
         if (missing_count := required_count + _RESERVE_COUNT - expected_count) <= 0:
             return
         keys = registers.list_keys(Namespace.NUMBER_BLOCK)
         has_rival = any(len(registers.get_siblings(key)) > 1 for key in keys[-2:])
         start = generator.randrange(3) if has_rival else 0  # The rival has the same next block.
         blocks = sequence.iterate_unused_blocks(registers)
-        for block in itertools.islice(blocks, start, start - (-missing_count // _BLOCK_SIZE)):
+        for block in itertools.islice(blocks, start, start - (-missing_count // MARKER_BLOCK_SIZE)):
             registers.merge_write(self._create_claim(block))
             self.claimed_blocks += (block,)
 
@@ -145,7 +143,7 @@ def _get_block_key(block: int) -> bytes:
 def _list_used_numbers(registers: Registers) -> list[int]:
     """Return the issued numbers, and the last one of each claimed block."""
     block_keys = registers.list_keys(Namespace.NUMBER_BLOCK)
-    block_ends = ((int.from_bytes(key[1:]) + 1) * _BLOCK_SIZE for key in block_keys)
+    block_ends = ((int.from_bytes(key[1:]) + 1) * MARKER_BLOCK_SIZE for key in block_keys)
     return [*block_ends, *(number for number, _ in list_issued_numbers(registers))]
 
 

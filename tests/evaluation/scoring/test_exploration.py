@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from testbed.evaluation.missions import TINY_MISSION
+from testbed.nodes.swarm import build_small_world
 from testbed.runtime.fakes import create_pilot, run_fake_mission
 from tilemesh.evaluation.reports.diagnosis import measure_pose_error
 from tilemesh.evaluation.reports.flight_causes import list_flight_causes
@@ -16,6 +17,8 @@ from tilemesh.evaluation.scoring.visibility import Outage
 from tilemesh.runtime.flight_log import resume_drone
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import DEFAULT_OPTIONS
+from tilemesh.runtime.run_directory import RunDirectory
+from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.scenario.loader import load_scenario
 from tilemesh.world.inspection.checks import check_mission
 from tilemesh.world.inspection.description import describe_mission
@@ -78,6 +81,14 @@ def test_swarm_that_stays_at_the_entrance_has_explored_nothing_else(tmp_path):
     causes = " ".join(list_flight_causes(world, run, run.read_run(), nodes, scores.explored_s))
     assert "batteries of 3 of 5 scouts" in causes
     assert "1 of 5 scouts were destroyed, on floors [0]" in causes
+
+
+def test_report_says_that_the_duration_stopped_flying_scouts(tmp_path):
+    world = build_small_world("swarm.navigation=explore", "duration_s=12", "drain_s=1")
+    record, run = simulate(world, tmp_path / "run"), RunDirectory(tmp_path / "run")
+    nodes = read_node_series(run, run.read_plan())
+    for explored_s in (None, 10):
+        assert "Raise duration_s" in next(list_flight_causes(world, run, record, nodes, explored_s))
 
 
 def test_planned_exploration_ends_with_the_scouts():

@@ -22,6 +22,7 @@ from tilemesh.viewer.georeference import Georeference
 from tilemesh.viewer.marker_collection import collect_markers
 from tilemesh.viewer.sortie_coverage import SortieCoverage, SortieSchedule
 from tilemesh.viewer.tablet_map import TabletMap
+from tilemesh.viewer.tablet_stores import list_longer_histories
 from tilemesh.viewer.tak.bridge import TabletReader
 
 SITE = Georeference(-43.53209, 172.63622, 17.5, 117.0)
@@ -160,3 +161,16 @@ def test_sortie_of_an_earlier_releases_plan_names_all_earlier_ones():
     coverage = SortieCoverage()
     coverage.exchange_certificates(SortieSchedule(2), Registers(), set(), 0.0)
     assert coverage.list_missing_numbers() == [0, 1]
+
+
+def test_wiped_tablet_is_not_the_default_and_names_the_one_with_more_history(tmp_path):
+    settings = "sensor.rate_hz=0.1", "swarm.drones=4", "swarm.replicas=3", "tablets=[{}]"
+    with closing(Swarm(tmp_path, *settings)) as swarm:
+        swarm.run_for(40)
+        swarm.restart_node(TABLET_ID, wipes_disk=True)
+        swarm.run_for(3)
+    assert find_tablet_directory(tmp_path).name == "tablet-1"
+    assert list_longer_histories(find_tablet_directory(tmp_path, 0)) == [1]
+    shutil.rmtree(tmp_path / "nodes/tablet")
+    with pytest.raises(ValueError, match="tablet has no disk"):
+        find_tablet_directory(tmp_path, 0)

@@ -1,14 +1,21 @@
 """Markers outlast their sortie's holders, and a tablet says which sorties' markers it may lack."""
 
+from contextlib import closing
+
 import pytest
 
+from testbed.findings import THERMAL_OVERRIDES
 from testbed.missions.incidents import (
     SORTIE_OVERRIDES,
     list_sorties,
     patch_landings,
     simulate_incident,
 )
+from testbed.nodes.swarm import Swarm
 from testbed.viewer.clients import create_client
+from tilemesh.protocol.mission import TABLET_ID
+from tilemesh.replication.registers.writes import Namespace
+from tilemesh.runtime.history_files import import_replica_disks, open_history
 from tilemesh.runtime.options import RunOptions
 from tilemesh.viewer.api.annotations import PARTIAL_HEADER
 from tilemesh.viewer.marker_exchange import exchange_writes, open_annotations
@@ -97,3 +104,16 @@ def test_landed_holders_return_the_markers_of_a_lost_tablet(tmp_path):
         assert client.get(f"/api/{path}").headers[PARTIAL_HEADER] == "true"
     assert client.delete("/api/missing-marker-sorties/0").status_code == 204
     assert not client.get("/api/status").json()["may_lack_markers"]
+
+
+def test_landed_holders_return_their_people(tmp_path):
+    with closing(Swarm(tmp_path, *THERMAL_OVERRIDES)) as swarm:
+        swarm.run_for(35)
+        expected = swarm.get_node(TABLET_ID).operator_state.client.registers.list_keys(
+            Namespace.PERSON_NUMBER
+        )
+        swarm.run_for(10)
+    directory = swarm.mission.directory
+    history = open_history(directory.get_database_path("tablet"), swarm.plan)
+    writes = import_replica_disks(history, directory, swarm.plan.replica_ids)
+    assert {write.key for write in writes} >= set(expected) > set()

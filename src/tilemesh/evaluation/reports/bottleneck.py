@@ -79,7 +79,7 @@ def find_bottleneck(
         return fault
     waits_s = [t for t in withholding_times_s if t <= roofline.until_s]
     start_s, wait = report.explored_s or 0.0, _describe_withholding(waits_s)
-    if waits_s and 2 * max(waits_s) >= start_s + roofline.until_s:
+    if wait and 2 * max(waits_s) >= start_s + roofline.until_s:
         return Bottleneck("replicas", f"The binding limit was the replicas: {wait[0]}.")
     if saturated:
         return _describe_resource(max(saturated, key=lambda r: uses[r].utilization), roofline)
@@ -138,7 +138,8 @@ def _find_setback(report: Report, samples: Sequence[ScoreSample]) -> Bottleneck 
 
 
 def _describe_withholding(times_s: Sequence[float]) -> list[str]:
-    if not times_s:
+    """A wait below the scores' resolution delays no usable map."""
+    if not times_s or max(times_s) - min(times_s) < SAMPLE_INTERVAL_S:
         return []
     period = f"from {min(times_s):.0f} to {max(times_s):.0f} s"
     return [f"writes waited for their copies to spread over floors {period}"]

@@ -45,6 +45,9 @@ def list_flight_causes(
             spent_count += 1
         else:
             idle_count += 1
+    remedy = " Raise duration_s." * (sensor_end_s == world.scenario.duration_s)
+    if explored_s is not None and flying_count and remedy:
+        yield f"duration_s stopped {flying_count} of {len(scouts)} scouts in flight.{remedy}"
     if explored_s is None:
         causes = [
             (
@@ -55,7 +58,7 @@ def list_flight_causes(
             (
                 flying_count,
                 f"{flying_count} of {len(scouts)} scouts were still flying when the sensors "
-                f"stopped at {sensor_end_s:.0f} s, before the swarm had seen enough.",
+                f"stopped at {sensor_end_s:.0f} s, before the swarm had seen enough.{remedy}",
             ),
             (
                 idle_count,

@@ -8,9 +8,10 @@ belong to the boot that started the site's first launch, of which there is only 
 new holders, which may lack the earlier claims, and so a range of numbers of its own.
 """
 
+import itertools
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from contextlib import suppress
 from typing import Final
 
@@ -35,6 +36,11 @@ _MAX_POSE_RADIUS_M: Final = 1.0
 _NUMBER_BYTES: Final = 4
 _DIRECTOR_TIMEOUT_S: Final = 20.0
 """A tablet waits this long for the directing one to number a candidate."""
+_SAVE_TIMEOUT_S: Final = 20.0
+"""A drone's later reports wait behind those without a receipt, so that is not withheld longer."""
+MARKER_BLOCK_SIZE: Final = 10
+SORTIE_RANGE_STRIDE: Final = 100 * SORTIE_NUMBER_COUNT
+"""Sortie 2 has the numbers 2,001 to 3,000, then those from 102,001, and so on."""
 
 
 class PersonCandidate(msgspec.Struct, frozen=True, array_like=True):
@@ -56,7 +62,7 @@ class PersonCandidate(msgspec.Struct, frozen=True, array_like=True):
 
 class PersonTable:
     def __init__(self, candidates: Iterable[PersonCandidate] = (), sortie: int = 0) -> None:
-        self._min_number = max(_FIRST_NUMBER_COUNT, SORTIE_NUMBER_COUNT * sortie)
+        self._range_start = SORTIE_NUMBER_COUNT * sortie
         self.candidates = list(candidates)
         """In the order of arrival. None is ever removed."""
         self.owns_first_numbers = False
@@ -64,12 +70,21 @@ class PersonTable:
         self._claims: dict[int, int] = {}
         """By index into `candidates`, the number that this boot has claimed."""
         self._restored_numbers: set[int] = set()
+        self._saved_indices: set[int] = set()
 
     def add_reports(
         self, now: float, reports: Iterable[PersonReport], *, is_in_map: bool = False
     ) -> None:
         for report in reports:
             self._add_report(now, report, is_in_map)
+
+    def awaits_holders(self, now: float, reports: Iterable[PersonReport]) -> bool:
+        """Return whether `reports` belong to a recent candidate that no quorum has saved."""
+        indices = {self._find_candidate(report) for report in reports} - self._saved_indices
+        return any(
+            index is not None and now - self.candidates[index].listed_at < _SAVE_TIMEOUT_S
+            for index in indices
+        )
 
     def exchange_numbers(
         self, now: float, client: RegisterClient, writer: Writer, *, is_directing: bool
@@ -127,7 +142,10 @@ class PersonTable:
                 with suppress(msgspec.DecodeError):
                     report = msgspec.msgpack.decode(siblings[write_id].value, type=PersonReport)
                     index = self._add_report(now, report, False)
-                    if index is not None and len(_list_values(registers, number)) == 1:
+                    if index is None:
+                        continue
+                    self._saved_indices.add(index)
+                    if len(_list_values(registers, number)) == 1:
                         self._assign_number(index, number, report)
 
     def _assign_number(self, index: int, number: int, anchor: PersonReport) -> None:
@@ -150,8 +168,22 @@ class PersonTable:
             writer.write_value(registers, _get_key(number), value)
 
     def _find_last_number(self, registers: Registers) -> int:
+        """After a recovery of the holders, that is in the range to which the markers have moved."""
         claimed = (int.from_bytes(key[1:]) for key in registers.list_keys(Namespace.PERSON_NUMBER))
-        return max([self._min_number, *claimed, *(c.number or 0 for c in self.candidates)])
+        numbers = {*claimed, *(candidate.number or 0 for candidate in self.candidates)}
+        start = max([self._range_start, *self._list_recovery_starts(registers)])
+        own_numbers = (n for n in numbers if start < n <= start + SORTIE_NUMBER_COUNT)
+        last_number = max([_FIRST_NUMBER_COUNT, start, *own_numbers])
+        return next(n for n in itertools.count(last_number) if n + 1 not in numbers)
+
+    def _list_recovery_starts(self, registers: Registers) -> Iterator[int]:
+        """A recovery claims a block of marker numbers without a version, for no boot."""
+        for key in registers.list_keys(Namespace.NUMBER_BLOCK):
+            number = int.from_bytes(key[1:]) * MARKER_BLOCK_SIZE
+            start = number - number % SORTIE_NUMBER_COUNT
+            is_recovery = any(not write.version for write in registers.get_siblings(key).values())
+            if is_recovery and (start - self._range_start) % SORTIE_RANGE_STRIDE == 0:
+                yield start
 
 
 def _list_values(registers: Registers, number: int) -> set[bytes]:
