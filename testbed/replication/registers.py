@@ -20,8 +20,8 @@ import msgspec
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import MissionPlan, Sortie
 from tilemesh.replication.registers.client import RegisterClient
-from tilemesh.replication.registers.holder import Holder
-from tilemesh.replication.registers.membership import Candidate
+from tilemesh.replication.registers.holder import Holder, load_writes
+from tilemesh.replication.registers.membership import Candidate, create_initial_configurations
 from tilemesh.replication.registers.writes import Registers
 from tilemesh.replication.storage.store import REGISTERS
 from tilemesh.viewer.annotation_file import Content, Settings
@@ -126,6 +126,12 @@ class Cluster:
             original.backup(database)
         return database
 
+    def create_launch_database(self, node_id):
+        database = self.create_database()
+        if node_id in create_initial_configurations(self.plan)[0].members:
+            load_writes(database, ())
+        return database
+
     def open_store(self, node_id, file, boot_id=None):
         """Without `boot_id`, as `tilemesh view` does."""
         tablet = TabletSlot(TABLET_IDS.index(node_id), len(TABLET_IDS))
@@ -160,7 +166,7 @@ class Cluster:
         self.saved_times, self.configurations, self.lost_disk_ids = {}, set(), set()
         self._messages, self.isolated_ids = [], set()
         for node_id in self.plan.replica_ids:
-            self.start_holder(node_id, self.create_database())
+            self.start_holder(node_id, self.create_launch_database(node_id))
         self.tablets = [Tablet(self, n, file) for n, file in zip(TABLET_IDS, files, strict=True)]
 
     def restart_tablet(self, index, file=None):
@@ -350,8 +356,10 @@ class _Workload:
             )[0].create_copy()
             for tablet in self.cluster.tablets[: len(TABLET_IDS)]
         ]
-        self._old_databases = {}
         self.cluster.start_sortie(closing_s, files, self.random.choice((0, 10)))
+        self._old_databases = {
+            n: Cluster.create_database(d) for n, d in self.cluster.databases.items()
+        }
 
     def inject_fault(self, kind=None):
         cluster, generator = self.cluster, self.random

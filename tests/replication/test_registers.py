@@ -118,29 +118,62 @@ def test_search_finds_a_number_that_is_final_without_agreement(monkeypatch):
         list(map(run_random_mission, range(20)))
 
 
-@pytest.mark.parametrize("delay_s", [0, 30])
+@pytest.mark.parametrize("delay_s", [0, 3, 100])
 @pytest.mark.parametrize("isolated_ids", [set(), {0}])
 def test_later_sortie_saves_markers_without_two_holders_that_never_answer(delay_s, isolated_ids):
+    """The other holders are switched on `delay_s` after the launch, one by one."""
     cluster = Cluster(1, replica_count=5)
-    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets], delay_s)
-    del cluster.holders[1], cluster.holders[4]
-    cluster.isolated_ids = isolated_ids
+    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets])
+    cluster.holders, cluster.isolated_ids = {}, isolated_ids
     add_marker(cluster, "trapped", index=1)
-    cluster.run_for(delay_s)
-    assert list_markers(cluster, 1) == [("trapped", False)]
-    cluster.run_for(15)
+    for node_id in (2, 3, 5):
+        cluster.run_for(delay_s)
+        cluster.start_holder(node_id, cluster.databases[node_id])
+    cluster.run_for(25)
     assert list_markers(cluster, 1) == [("trapped", True)]
 
 
-def test_holder_that_restarts_after_the_launch_of_a_later_sortie_completes_no_read():
+@pytest.mark.parametrize("has_launch_disk", [False, True])
+def test_holder_that_loses_its_disk_in_a_later_sortie_completes_no_read(has_launch_disk):
+    """It restarts with a clock that is before the launch."""
     cluster = Cluster(1, replica_count=3, loss=0)
-    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets])
+    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets], delay_s=1000)
+    cluster.run_for(5)
     cluster.isolated_ids = {3, 2000}
     add_marker(cluster, "trapped")
     cluster.run_for(3)
     assert list_markers(cluster) == [("trapped", True)]
     cluster.restart_tablet(0)
-    cluster.start_holder(1, cluster.create_database())
+    database = cluster.create_launch_database(1) if has_launch_disk else cluster.create_database()
+    cluster.start_holder(1, database)
+    cluster.isolated_ids = {2, 2000}
+    cluster.run_for(60)
+    assert not has_read(cluster)
+
+
+@pytest.mark.parametrize(
+    "has_launch_disk",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a restored launch disk and holders that no tablet has reached look unused",
+            ),
+        ),
+    ],
+)
+def test_lost_disk_beside_a_holder_that_was_never_reached_completes_no_read(has_launch_disk):
+    cluster = Cluster(1, replica_count=3, loss=0)
+    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets])
+    cluster.isolated_ids = {3, 2000}
+    add_marker(cluster, "trapped")
+    cluster.run_for(5)
+    cluster.restart_tablet(0)
+    database = cluster.create_launch_database(1) if has_launch_disk else cluster.create_database()
+    cluster.start_holder(1, database)
     cluster.isolated_ids = {2, 2000}
     cluster.run_for(60)
     assert not has_read(cluster)

@@ -4,10 +4,16 @@
 
 **Cause:** only the first launch admitted holders at once. In later sorties all five had to answer.
 
-**Fix:** a later sortie launches at a planned time. No answer from before it confirms a write, so a holder that has booted by then has no predecessor that matters, and counts at once.
-To record the launch on tablet 0, as in the first sortie, would fail when that tablet stands at another entrance.
+**Fix:** `sortie` marks the first holders' launch disks, and a holder deletes the mark when it is first verified. A tablet admits marked holders at once if they are a majority,
+and no unmarked disk has answered it. A wiped disk has no mark.
 
-**Cost:** writes are pending until the launch, also if the drones are on earlier.
+**Tried first:**
+
+- To record the launch on tablet 0, as in the first sortie, fails when that tablet stands at another entrance.
+- A holder that had booted by the planned launch counted at once. A review noted that this rests on the holder's clock, and an independent test found the bug again with drones that were switched on 3 s late.
+
+**What remains:** a holder that is restored from its launch disk forms a marked majority with holders that were never reached. To a tablet that hears only those, and lacks the writes itself,
+that is exactly a launch with lost holders. So no rule can admit the one and refuse the other. An expected failure shows it.
 
 Two further stalls ended with it:
 

@@ -14,6 +14,8 @@ from tilemesh.world.world import World
 _RESERVE_SHARE: Final = 0.2
 _MIN_RESERVE_S: Final = 10.0
 """A scout returns to the mesh and lands before its battery is empty."""
+_LANDING_MARGIN_S: Final = 30.0
+"""Scouts land within this time before `duration_s`, since they cannot fly without frames."""
 
 
 def list_flight_causes(
@@ -43,11 +45,13 @@ def list_flight_causes(
             flying_count += 1
         elif limit_s and limit_s - motion.get_flown_time(end_s) <= reserve_s:
             spent_count += 1
+        elif legs and legs[-1].start_s > world.scenario.duration_s - _LANDING_MARGIN_S:
+            flying_count += 1
         else:
             idle_count += 1
     remedy = " Raise duration_s." * (sensor_end_s == world.scenario.duration_s)
     if explored_s is not None and flying_count and remedy:
-        yield f"duration_s stopped {flying_count} of {len(scouts)} scouts in flight.{remedy}"
+        yield f"duration_s stopped {flying_count} of {len(scouts)} scouts at work.{remedy}"
     if explored_s is None:
         causes = [
             (
@@ -57,7 +61,7 @@ def list_flight_causes(
             ),
             (
                 flying_count,
-                f"{flying_count} of {len(scouts)} scouts were still flying when the sensors "
+                f"{flying_count} of {len(scouts)} scouts were still at work when the sensors "
                 f"stopped at {sensor_end_s:.0f} s, before the swarm had seen enough.{remedy}",
             ),
             (

@@ -13,6 +13,6 @@ reach every complete read:
 4. An answer counts for `LEASE_S`, and the read of rule 3 starts at least that long after the boot.
    So it includes each write that was saved with the answer of an earlier incarnation.
 
-If all members answer, rule 3 is waived: no other holder can have more. It is also waived for a
-holder that has booted by the planned launch of a later sortie, since nothing is saved before that.
+If all members answer, rule 3 is waived: no other holder can have more. It is also waived for the
+unused launch disks of a later sortie, if they are a majority and no other disk has answered.
 """

@@ -94,8 +94,9 @@ class RegisterClient:
         self._probe_at = math.inf
         """Before a proposal or an installation, each session sends a request after this time."""
         self._launched_at = -math.inf
-        self._opens_at = plan.sortie.start_s if plan.sortie.number else -math.inf
-        """A holder that boots by then counts at once, so no earlier answer may confirm a change."""
+        self._unused_at = -math.inf
+        """When a majority last had unused disks, and no holder had answered with another."""
+        self._has_heard_used_disk = False
 
     def record_launch(self, now: float) -> None:
         """This boot started the launch. For `LEASE_S`, only holders that it verifies can count."""
@@ -121,6 +122,8 @@ class RegisterClient:
         session = self._sessions.get(source)
         if session and session.request and session.request.request_id == message.request_id:
             session.record_reply(now, message)
+            self._has_heard_used_disk |= not message.is_unused
+            self._detect_launch(now)
             writes = {write.compute_id(): write for write in message.writes}
             if writes.keys() - self._seen_ids:
                 self.fetched_at = now
@@ -151,7 +154,7 @@ class RegisterClient:
 
     def is_saved(self, now: float, write_id: bytes) -> bool:
         """As `state.saved_ids`, for all namespaces."""
-        sessions = self._select_sessions(now, lambda s: _is_read(s) and self._confirms(s, write_id))
+        sessions = self._select_sessions(now, lambda s: _is_read(s) and write_id in s.held_ids)
         return self._has_quorum(now, sessions, self.configurations)
 
     def list_silent_members(self, now: float) -> list[int]:
@@ -174,8 +177,12 @@ class RegisterClient:
     def _holds_all(self, session: Session) -> bool:
         return self.registers.writes.keys() <= session.held_ids
 
-    def _confirms(self, session: Session, write_id: bytes) -> bool:
-        return write_id in session.held_ids and session.confirmed_at > self._opens_at
+    def _detect_launch(self, now: float) -> None:
+        """Every saved write has used a majority of the disks, which this one would overlap."""
+        sessions = self._select_sessions(now, lambda s: bool(s.reply and s.reply.is_unused))
+        members = self.configurations[0].members
+        if not self._has_heard_used_disk and len(sessions.keys() & members) > len(members) // 2:
+            self._unused_at = now
 
     def _select_sessions(
         self, now: float, predicate: Callable[[Session], bool]
@@ -217,7 +224,7 @@ class RegisterClient:
         writes = {i: write for i, write in self.registers.writes.items() if is_operator_state(i)}
         saved_ids = self.state.saved_ids.intersection(writes)
         for write_id in writes.keys() - saved_ids:
-            holders = {n: s for n, s in sessions.items() if self._confirms(s, write_id)}
+            holders = {n: s for n, s in sessions.items() if write_id in s.held_ids}
             if self._has_quorum(now, holders, self.configurations):
                 saved_ids |= {write_id}
         read_at = max(self.state.read_at, self._find_read_time(now, sessions))
@@ -263,7 +270,6 @@ class RegisterClient:
         """Propose the preferred members once they are ready, or else the surviving ones."""
         (target,) = self.configurations
         can_propose = now - self.full_read_at < LEASE_S and target.epoch < _MAX_EPOCH
-        can_propose &= self.full_read_at > self._opens_at
         if can_propose and now >= self._selection_at:
             self._selection_at = now + _SELECTION_INTERVAL_S
             self._select_members(now, target.members)
@@ -344,7 +350,8 @@ class RegisterClient:
         page = take_page(self.registers.writes[write_id] for write_id in missing_ids)
         session.has_full_request = len(page) == missing_count
         is_first = session.incarnation_count == 1
-        is_first &= session.incarnation_at < self._launched_at + LEASE_S
+        launched_at = max(self._launched_at, self._unused_at if reply.is_unused else -math.inf)
+        is_first &= session.incarnation_at < launched_at + LEASE_S
         is_verified = (
             not reply.is_verified
             and (is_first or self.full_read_at >= session.incarnation_at + LEASE_S)

@@ -42,6 +42,8 @@ class _Slot(IntEnum):
     SEQUENCES = 3
     """By key, the sequence numbers of its siblings."""
     CONFIGURATIONS = 4
+    LAUNCH = 5
+    """Marks a later sortie's launch disk, until the holder is first verified."""
 
 
 class Holder:
@@ -51,8 +53,7 @@ class Holder:
         self._context, plan = context, context.plan
         self._initial_configurations = create_initial_configurations(plan)
         self._nonce = self._incarnation = context.nonce
-        # A later sortie launches at a planned time, before which no write is saved.
-        self._is_verified = plan.sortie.number > 0 and now <= plan.sortie.start_s
+        self._is_verified = False
         self._is_order_due = plan.navigation.mode == "explore" and now > plan.sortie.launch_s
         self._announcement_times = dict.fromkeys(plan.tablet_ids, now + POLL_INTERVAL_S)
 
@@ -101,6 +102,10 @@ class Holder:
             request = RegisterRequest(request.request_id, request.configurations)
         for write in request.writes if can_store else ():
             self._store_write(write)
+        is_unused = not self._is_verified and bool(self._read_record(_Slot.LAUNCH, 0, bool))
+        if is_unused and request.is_verified and can_store:
+            REGISTERS.delete(self._context.database, _Slot.LAUNCH.value, 0)
+            is_unused = False
         superseded_sequences: list[int] = []
         writes = take_page(self._fetch_writes(request, superseded_sequences))
         entries = tuple(self._list_entries(request.cursor))
@@ -127,6 +132,7 @@ class Holder:
             len(entries) < _MAX_ENTRY_COUNT,
             writes,
             tuple(superseded_sequences),
+            is_unused,
         )
 
     def _check_incarnation(self) -> None:
@@ -200,6 +206,7 @@ class Holder:
 def load_writes(database: sqlite3.Connection, writes: Iterable[Write]) -> None:
     """Put `writes` on the disk of a replica that has not launched yet."""
     REGISTERS.create(database)
+    REGISTERS.write(database, _Slot.LAUNCH.value, 0, _encode_record(True))
     key_sequences = defaultdict[bytes, list[int]](list)
     for sequence, write in enumerate(Registers(writes).writes.values(), 1):
         REGISTERS.write(database, _Slot.WRITES.value, sequence, _encode_record(write))

@@ -51,6 +51,8 @@ class RegisterReply(Message, frozen=True, tag=94):
     """The first of `fetched_sequences`."""
     superseded_sequences: tuple[Unsigned, ...]
     """Those of `fetched_sequences` that a later entry has replaced."""
+    is_unused: bool = False
+    """The holder has its launch disk, which has never been verified."""
 
 
 class HolderAnnouncement(Message, frozen=True, tag=95):
