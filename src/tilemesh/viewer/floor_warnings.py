@@ -2,12 +2,12 @@
 
 from typing import Final
 
+from tilemesh.nodes.tablet.store import MAX_RECORD_AGE_S
 from tilemesh.protocol.pose_error import BASE_UNCERTAINTY_M
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.changes import Change
 from tilemesh.viewer.floors import Floor, list_layer_tiles
 from tilemesh.viewer.observation import OBSERVATION_TIMEOUT_S, ObservationTimes
-from tilemesh.viewer.record_spans import MAX_RECORD_AGE_S
 from tilemesh.viewer.tablet_map import TabletMap
 from tilemesh.viewer.time_text import format_clock, format_duration
 from tilemesh.viewer.trust import Freshness, FreshnessReport
