@@ -3,8 +3,7 @@
 The beacons take it to every node, and any node that has it repeats it, so it needs no tablet once
 it is out. The register is its copy on disk, for a restart of all nodes.
 
-A drone takes off only once that value is confirmed, which a restart undoes. A tablet confirms it,
-as does a drone that has run since its sortie's launch, and each node that has been told so.
+A drone takes off only once that value is confirmed, which a restart undoes. It then asks a tablet.
 """
 
 from typing import Final

@@ -94,6 +94,24 @@ def test_restarted_drones_stay_down_whichever_nodes_start_first(swarm):
     assert count_flying(swarm) >= 3
 
 
+def test_drone_that_has_missed_the_order_releases_no_restarted_one(swarm):
+    scout_id = swarm.scout_ids[0]
+    swarm.run_for(8)
+    order = (
+        swarm.get_node(TABLET_ID).orders.get_latest_order().create_successor(8, FlightOrder.LAND)
+    )
+    swarm.get_node(scout_id)._mesh.raise_shared_value(order.encode())  # Scouts repeat no order.
+    for tablet_id in swarm.plan.tablet_ids:
+        swarm.simulator.kill_node(tablet_id)
+    swarm.run_for(5)
+    assert list_orders(swarm).count(FlightOrder.LAND) == 1
+    swarm.restart_node(scout_id)
+    platform = swarm.get_node(scout_id)._context.platform
+    for _ in range(15):
+        assert platform.get_flight_state().phase is FlightPhase.LANDED
+        swarm.run_for(1)
+
+
 def test_drones_fly_again_after_a_restart_of_all_nodes_without_an_order_in_force(swarm):
     land_and_stop_all(swarm)
     for node_id in swarm.plan.node_ids:

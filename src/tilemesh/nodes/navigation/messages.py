@@ -55,7 +55,7 @@ class FloorAssignment(Message, frozen=True, tag=114):
 
 
 class OrderQuery(Message, frozen=True, tag=115):
-    """Only a node whose order is confirmed answers."""
+    """Only a tablet whose order is confirmed answers."""
 
 
 class OrderReply(Message, frozen=True, tag=116):

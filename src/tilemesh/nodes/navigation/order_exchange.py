@@ -1,20 +1,30 @@
-"""A node that has started asks its neighbours for the operator's order, until one confirms it."""
+"""A drone that has started asks the tablets for the operator's order, until one confirms it.
 
+No drone answers, since one that has been out of contact cannot tell what it has missed.
+"""
+
+import math
 from typing import Final
 
 from tilemesh.nodes.mesh_node import NodeContext
-from tilemesh.nodes.navigation.gossip import scale_interval, select_neighbour
+from tilemesh.nodes.navigation.gossip import scale_interval
 from tilemesh.nodes.navigation.messages import OrderQuery, OrderReply
 from tilemesh.protocol.flight_order import decode_order
 from tilemesh.protocol.hardware import TrafficClass
 
-_QUERY_INTERVAL_S: Final = 0.8
+_MIN_INTERVAL_S: Final = 1.0
+_MAX_INTERVAL_S: Final = 8.0
+"""The interval grows by the minimum with each query, up to this."""
+_LEAD_S: Final = 10.0
+"""How long before its launch time a drone begins to ask."""
 _CODE_BYTES: Final = 4
 
 
 class OrderExchange:
     def __init__(self, context: NodeContext) -> None:
-        self._context, self._query_at, self._query_count = context, 0.0, 0
+        self._context, self._query_count = context, 0
+        self._is_tablet = context.node_id in context.plan.tablet_ids
+        self._query_at = context.plan.get_launch_time_s(context.node_id) - _LEAD_S
 
     def handle_message(self, now: float, source: int, message: OrderQuery | OrderReply) -> None:
         context = self._context
@@ -22,21 +32,22 @@ class OrderExchange:
             order = decode_order(message.code.to_bytes(_CODE_BYTES))
             context.mesh.raise_shared_value(order.encode())
             context.is_order_confirmed = True
-        elif context.is_order_confirmed:
+        elif self._is_tablet and context.is_order_confirmed:
             code = int.from_bytes(context.mesh.get_shared_value()[:_CODE_BYTES])
             self._send_message(now, source, OrderReply(code))
 
     def poll(self, now: float) -> None:
-        """Every second query goes toward a tablet, from where the confirmation spreads."""
+        """The tablets in contact take turns."""
         context = self._context
-        if context.is_order_confirmed or now < self._query_at:
+        if context.is_order_confirmed or self._is_tablet or now < self._query_at:
             return
-        uplink = None if self._query_count % 2 else context.mesh.get_uplink()
-        peer = uplink.node_id if uplink else select_neighbour(context, includes_flying=True)
-        if peer is not None:
-            self._query_at = now + scale_interval(context, _QUERY_INTERVAL_S)
+        self._query_at = now + _MIN_INTERVAL_S / 4
+        get_cost = context.mesh.estimate_cost
+        if tablet_ids := [n for n in context.plan.tablet_ids if get_cost(n) < math.inf]:
+            self._send_message(now, tablet_ids[self._query_count % len(tablet_ids)], OrderQuery())
             self._query_count += 1
-            self._send_message(now, peer, OrderQuery())
+            interval_s = min(_MIN_INTERVAL_S * self._query_count, _MAX_INTERVAL_S)
+            self._query_at = now + scale_interval(context, interval_s)
 
     def _send_message(self, now: float, peer: int, message: OrderQuery | OrderReply) -> None:
         self._context.send_message(now, peer, message, TrafficClass.CONTROL, key=type(message))
