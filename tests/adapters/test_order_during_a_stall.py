@@ -3,6 +3,8 @@
 import threading
 from contextlib import ExitStack, suppress
 
+import pytest
+
 from testbed.cli.drivers import SITE
 from testbed.runtime.fakes import create_hosts, wait_until
 from tilemesh.adapters.clock import UptimeClock
@@ -27,7 +29,16 @@ class HostStoppedError(BaseException):
     pass
 
 
-def test_order_reaches_a_scout_while_the_tablets_disk_hangs(tmp_path, monkeypatch):
+LOOP_ONLY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the blocked loop may call a driver's radio"
+)
+
+
+@pytest.mark.parametrize("is_thread_safe", [True, pytest.param(False, marks=LOOP_ONLY)])
+def test_order_reaches_a_scout_while_the_tablets_disk_hangs(tmp_path, monkeypatch, is_thread_safe):
+    if not is_thread_safe:
+        monkeypatch.delattr(DirectRadio, "send_broadcast")
+
     def open_link(name):
         config, _ = load_config(tmp_path / "configs" / f"{name}.json")
         return DatagramLink(RadioConfig("udp"), config, scenario.radio, lambda: (0, 0, 0), stack)
@@ -71,4 +82,4 @@ def test_order_reaches_a_scout_while_the_tablets_disk_hangs(tmp_path, monkeypatc
         platform = NodePlatform("scout", "1", None, (1.0, 1.0, 0.0), 0.0)
         scout = create_node(SCOUT_ID, files.get_plan(), platform, now := get_time())
         tablet.orders.submit_order(NO_ORDER.create_successor(now, FlightOrder.LAND))
-        wait_until(receive_order)
+        wait_until(receive_order, 120 if is_thread_safe else 1)

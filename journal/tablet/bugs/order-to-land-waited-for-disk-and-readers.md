@@ -12,4 +12,6 @@
 
 **Cost.** The 41st waiting picture and the 513th waiting read get 503. An order is usually two equal writes in its register. A disk call that hangs still blocks the node's loop, so a thread then broadcasts the order five times a second. It needs a radio that another thread may call, as the UDP radio; the simulated air advances only with its nodes.
 
+**What remains.** A driver's own radio without `send_broadcast` sends nothing while the disk hangs. Calling `exchange_radio` from the second thread would break drivers that rely on one thread, and the loop's disk calls are too many to move. An expected failure in `tests/adapters/test_order_during_a_stall.py` shows it.
+
 **Test.** `tests/nodes/tablet/test_order_delivery.py`, `tests/viewer/server/test_order_path.py` and `test_read_limits.py`.
