@@ -15,6 +15,7 @@ from testbed.cli.drivers import SITE
 from testbed.missions.incidents import SORTIE_OVERRIDES, load_incident, read_last_status
 from testbed.runtime.clocks import advance_system_clock
 from testbed.runtime.fakes import create_hosts, wait_until
+from testbed.runtime.planned_time import keep_hosts_in_lockstep, skip_to_time, wait_for_hosts
 from testbed.viewer.clients import create_client
 from tilemesh.cli.main import app
 from tilemesh.evaluation.audit.replay import replay_run
@@ -23,6 +24,7 @@ from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
+from tilemesh.runtime.deployment.node_config import load_config
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import RunOptions
@@ -144,29 +146,35 @@ def test_drones_join_a_flying_sortie_on_hardware(bench, tmp_path):
 
 
 def test_hosts_fly_two_sorties_and_are_collected(tmp_path):
-    def fly_sortie(end_s):
+    """The hosts never skip time, since a scout that stalls on a slow host may hit the building."""
+
+    def fly_sortie(start_s):
         world = build_world(hosts[0].read_scenario())
         paths = [Path(h.path, "configs", f"host-{n}.json") for n, h in enumerate(hosts)]
-        process_ids = [fork_process(lambda p=path: run_config(p, world)) for path in paths]
-        wait_until(lambda: read_min_time(hosts[0], ["tablet"]) > end_s, timeout_s=120)
+        with keep_hosts_in_lockstep():
+            process_ids = [fork_process(lambda p=path: run_config(p, world)) for path in paths]
+        if start_s:
+            wait_for_hosts(load_config(paths[0])[0])
+            skip_to_time(hosts[0], start_s - 30)
+        wait_until(lambda: read_min_time(hosts[0], ["tablet"]) > start_s + RADIO_TIME_S + 15)
         for process_id in process_ids:
             os.kill(process_id, signal.SIGINT)
         assert [os.waitpid(process_id, 0)[1] for process_id in process_ids] == [0, 0]
 
-    scenario = load_incident(*SORTIE_OVERRIDES, "duration_s=3600", tablets=[{"entrance": 1}])
+    scenario = load_incident(*SORTIE_OVERRIDES, "duration_s=259200", tablets=[{"entrance": 1}])
     world, options = build_world(scenario), RunOptions(speed=6)
     warm_kernels(Mission(world, world.create_mission_plan(b""), tmp_path, options))
     plan_deployment(world, create_hosts(2), tmp_path / "plan", 1, options)
     hosts = [RunDirectory(shutil.copytree(tmp_path / "plan", tmp_path / n)) for n in "ab"]
-    fly_sortie(RADIO_TIME_S + 15)
+    fly_sortie(0)
     drones = RunDirectory(tmp_path / "drones")
-    advance_system_clock(hosts[1].path / "configs" / "tablet.json", 200)
-    options = "--drones", 8, "--replicas", 5, "--entrance", 1, "--start-in", 6, "--number", 1
+    advance_system_clock(hosts[1].path / "configs" / "tablet.json", 20_000)
+    options = "--drones", 8, "--replicas", 5, "--entrance", 1, "--start-in", 600, "--number", 1
     run_sortie_command(hosts[1], "--output", drones.path, *options)
     run_sortie_command(hosts[0], "--from", drones.path)
     sortie = drones.read_current_plan().sortie
-    assert sortie.start_s < 1200  # The system clock is that much mission time ahead.
-    fly_sortie(sortie.start_s + RADIO_TIME_S + 15)
+    assert sortie.start_s < 120_000  # The system clock is that much mission time ahead.
+    fly_sortie(sortie.start_s)
     record = collect_run([host.path for host in hosts], tmp_path / "run")
     audit = audit_run(tmp_path / "run")
     assert (record.violations, audit.violations, len(record.shutdowns)) == ((), [], 15)

@@ -14,6 +14,7 @@ while a process's start and MuJoCo's physics follow the processor.
 | `plan`, `node` and `collect`; a site without a model | `node` starting within 30 s, and within 21 s | They launch in the same way. The second had failed on a loaded host |
 | Steered flights on two hosts | Both holding speed 2 | They wait for each other instead of skipping time |
 | Three hosts, of which one moves | The move ending within 8 s, before a scheduled crash | The test skips to that crash after the move, and to the end after the restarts |
+| Two sorties on two hosts | Holding speed 6: a stalled scout hit the building, and a sortie took over 120 s | The hosts wait for each other, and the second sortie launches once both listen. The wrong system clock is 100 times further ahead, so that no slow run can be taken for it |
 | Hosts with a lost peer or a wrong clock | No host postponing the launch | The test reads the mission time that the hosts have recorded |
 | `node --devices` | No stall of 8 s | Only the timeout that a test waits for is short |
 | Browsers and HTTP clients | Answers within httpx's default of 5 s, and states within 30 to 120 s | One timeout of 600 s, which only ends a test that hangs |

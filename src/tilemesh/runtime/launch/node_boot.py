@@ -13,6 +13,8 @@ from tilemesh.protocol.hardware import FlightPhase
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.radio import QUEUE_FRAMES, RadioCommand
 from tilemesh.runtime.driver_readings import ReadingFilter
+from tilemesh.runtime.late_launch import is_late_launch
+from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH
 from tilemesh.runtime.launch.checked_devices import CheckedFlight, CheckedSensor
 from tilemesh.runtime.launch.membership import Membership
 from tilemesh.runtime.launch.order_watchdog import OrderWatchdog
@@ -43,6 +45,8 @@ class NodeBoot(NodeLoop):
         name, seed = plan.get_node_name(node_id), secrets.token_hex()
         position, self._readings = plan.get_start_position(node_id), readings
         platform = NodePlatform(name, seed, disk, position, 0.0, plan.mission_id)
+        if membership.launch == PLANNED_LAUNCH and is_late_launch(directory, plan, node_id, now):
+            waited_s = max(waited_s, now)
         platform.now, platform.waited_s = max(0.0, now), waited_s
         platform.is_launch_boot = membership.has_launched
         platform.follows_unmeasured_outage = membership.has_unmeasured_outage

@@ -5,9 +5,9 @@ import select
 import socket
 from collections.abc import Callable
 from multiprocessing.connection import Connection
-from typing import Final
 
 from tilemesh.runtime.host import NodeHost
+from tilemesh.runtime.late_launch import is_late_launch
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.processes.messages import (
     MAX_DATAGRAM_BYTES,
@@ -16,17 +16,6 @@ from tilemesh.runtime.processes.messages import (
     NodeReport,
     encode_message,
 )
-
-MAX_LATE_LAUNCH_S: Final = 30.0
-"""Later, a host without the node's telemetry may replace one on which the node has run."""
-
-
-def is_late_launch(mission: Mission, node_id: int, now: float) -> bool:
-    """Return whether a boot at `now` has no pose correction to forget, unlike a restart."""
-    if mission.plan.navigation.odometry == "exact" and now <= MAX_LATE_LAUNCH_S:
-        with contextlib.suppress(OSError):
-            return not mission.directory.get_telemetry_path(mission.names[node_id]).exists()
-    return False
 
 
 class NodeProcess:
@@ -50,7 +39,7 @@ class NodeProcess:
             seed=seed,
             disk=disk,
             are_records_durable=are_records_durable,
-            waited_s=now if is_late_launch(mission, node_id, now) else 0.0,
+            waited_s=now if is_late_launch(mission.directory, mission.plan, node_id, now) else 0.0,
             follows_unmeasured_outage=follows_unmeasured_outage,
         )
         self._host.run_tablet_hook(get_time)
