@@ -55,8 +55,12 @@ class Hosts:
         self.process_ids = {}
 
     def get_time(self):
-        """Hosts that are late for the planned launch postpone it."""
-        return read_host_time(self.run, speed=1)
+        """Hosts that are late for the planned launch postpone it, and may later skip forward."""
+        return max(read_host_time(self.run, speed=1), self.read_last_frame_time(range(7)))
+
+    def read_last_frame_time(self, node_ids):
+        events = (event for node_id in node_ids for event in self.run.list_events(node_id, "frame"))
+        return max((event["t"] for event in events), default=0)
 
     def start_host(self, index):
         def run_host():

@@ -78,12 +78,13 @@ def skip_to_time(directory, mission_s):
         return any(r.t >= max(mission_s, 0.1) for r in directory.read_final_telemetry("tablet"))
 
     def open_stream():
-        stream = Stream(socket.socket(), config.key, AirReply)
+        stream = Stream(socket.socket(), key, AirReply)
         stream.socket.connect_ex(list_addresses(config)[0])
         stream.send(AirRequest(is_awaited=False, clock=ClockReading(mission_s, True)))
         return stream
 
     config, _ = load_config(directory.path / "configs" / "tablet.json")
+    key = shared_air.derive_air_key(directory.read_current_plan())
     stream = open_stream()
     wait_until(has_reached_time)
     stream.close()

@@ -46,12 +46,12 @@ def test_lost_host_costs_only_its_nodes_and_rejoins(tmp_path, kind, lost_index):
         lost_s = hosts.get_time() + SILENCE_TIMEOUT_S + 1
         hosts.wait_for_frames(survivor_ids, lost_s)
         hosts.wait_for_frames(survivor_ids, max(lost_s + 2, hosts.get_time() + 1))
-        returned_s = hosts.get_time()
+        returned_s = hosts.read_last_frame_time(survivor_ids)
         end_fault()
         hosts.wait_for_frames(range(7), hosts.get_time())
     for node_id in survivor_ids:
         frames = hosts.run.list_events(node_id, "frame")
-        senders = {r["tile"] % 100 for r in frames if lost_s < r["t"] < returned_s - 1}
+        senders = {r["tile"] % 100 for r in frames if lost_s < r["t"] <= returned_s}
         assert senders == set(survivor_ids) - {node_id}
         assert min(record["age_s"] for record in frames) >= 0
         assert len(hosts.run.list_events(node_id, "boot")) == 1
