@@ -214,10 +214,16 @@ def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swa
     assert any(submit.sample_count for submit in refused.values())
 
 
-def test_picture_of_a_person_arrives_before_other_colour(start_swarm, monkeypatch):
+LATE_PICTURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="at 40 s, some candidates have no colour yet"
+)
+
+
+@pytest.mark.parametrize("duration_s", [55, pytest.param(40, marks=LATE_PICTURE)])
+def test_picture_of_a_person_arrives_before_other_colour(start_swarm, monkeypatch, duration_s):
     monkeypatch.setattr(PermitIssuer, "check_permit", lambda self, now: False)
     swarm = start_swarm(*THERMAL_OVERRIDES, "building.width_m=20")
-    swarm.run_for(55)
+    swarm.run_for(duration_s)
     grid, points = swarm.plan.grid, []
     for row in {row.tile: row for row in swarm.read_tablet_views()}.values():
         if appearance := swarm.model.decode_view(row.data, row.quality).appearance:
