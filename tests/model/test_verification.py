@@ -65,6 +65,49 @@ def test_floor_under_a_rail_of_20_mm_is_never_verified(seed):
     assert is_verified.mean() > 0.4
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_lone_gap_of_15_cm_is_never_verified(seed):
+    x, y = np.random.default_rng(seed).uniform(1, 2.8, 2)
+    is_verified = mark_ever_verified(create_holed_deck(FLOOR_M, x, y, 0.15), seed)
+    assert not is_verified[np.ix_(*(mark_overlap(v - 0.125, v + 0.275) for v in (x, y)))].any()
+    assert is_verified.mean() > 0.6
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize(
+    ("width_m", "bottom_m", "top_m"),
+    [(0.1, 0, 0.1), (0.15, 0, 0.15), (0.3, 0, 0.12), (0.02, 0.08, 0.1), (0.06, 0.06, 0.12)],
+    ids=["low kerb", "kerb", "wide kerb", "thin bar", "bar"],
+)
+def test_narrow_kerb_or_low_bar_is_never_verified(width_m, bottom_m, top_m, seed):
+    x = np.random.default_rng(seed).uniform(1, 2.7)
+    box = create_box((x, x + width_m), (-1, 5), (FLOOR_M + bottom_m, FLOOR_M + top_m))
+    is_verified = mark_ever_verified(DECK + box, seed)
+    assert not is_verified[mark_overlap(x, x) | mark_overlap(x + width_m, x + width_m)].any()
+    assert is_verified.mean() > 0.5
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_short_rod_is_never_verified(seed):
+    x, y = np.random.default_rng(seed).uniform(1, 3, 2)
+    rod = create_box((x, x + 0.02), (y, y + 0.02), (FLOOR_M, FLOOR_M + 0.2))
+    is_verified = mark_ever_verified(DECK + rod, seed)
+    assert not is_verified[np.ix_(mark_overlap(x, x + 0.02), mark_overlap(y, y + 0.02))].any()
+
+
+@pytest.mark.parametrize(
+    "scene",
+    [
+        create_holed_deck(FLOOR_M, 2.05, 2.05, 0.15),
+        DECK + create_box((2.1, 2.14), (-1, 5), (FLOOR_M + 0.07, FLOOR_M + 0.11)),
+    ],
+    ids=["gap", "bar"],
+)
+def test_lone_gap_or_low_bar_overrules_the_verdict_of_another_scout(scene):
+    *_, values = fly_around(scene, 0)
+    assert values[8, 8] >= Verdict.CONFINED
+
+
 def test_rail_is_a_barrier():
     *_, values = fly_around(DECK + create_box((2.1, 2.12), (-1, 5), (1.0, 1.02)), 0)
     assert (values[8] == Verdict.BARRIER).mean() > 0.8
@@ -139,6 +182,7 @@ def test_foot_of_a_ramp_is_verified(seed):
 def test_side_of_a_hole_is_no_wall_beside_verified_floor(depth_m, expected):
     page = np.zeros((1, 16, 16), columns.COLUMN_DTYPE)
     page["sweeps"], page["gap_score"], page["edge_score"] = columns.MIN_SWEEPS, -48, -48
+    page["low_sweeps"], page["lone_gap_score"] = columns.MIN_SWEEPS, -columns.MIN_CLOSED_SCORE
     page["frame_count"], page["return_count"], page["central_count"] = 9, 30, 10
     wall = page[0, 8:]
     wall["z"], wall["is_wall"], wall["central_count"] = -depth_m, True, 0

@@ -23,9 +23,9 @@ from tilemesh.protocol.stations import estimate_flight_s
 _MIN_UTILITY: Final = 0.1
 _MIN_TASK_UTILITY: Final = 0.01
 """Below this, a scout moves to its next sector, or ends."""
-_LEAVE_UTILITY: Final = 0.4
+_LEAVE_UTILITY: Final = 2.5
 """The same while a sector is unvisited."""
-_NEARLY_FINISHED_UTILITY: Final = 0.6
+_NEARLY_FINISHED_UTILITY: Final = 3.0
 _VISIT_DISTANCE_M: Final = 3.5
 _TARGET_VIEW_HEIGHT_M: Final = 1.2
 _SECTOR_FLIGHT_M: Final = 12.0
@@ -54,7 +54,7 @@ class FloorSurvey:
         self._known_sectors: set[int] = set()
         """Those that are or were among the unvisited."""
         self._remaining_s: float | None = None
-        self._planned_at = 0.0
+        self._planned_at = self._yaw_rad = 0.0
         self.is_task = self._is_viewing = False
         self.is_nearly_finished = False
         """The best view is worth less than new sectors would be."""
@@ -77,7 +77,7 @@ class FloorSurvey:
         self._remaining_s -= min(now - self._planned_at, _MAX_STEP_S)
         self._planned_at, goal = now, self._select_goal(pilot)
         node, utility, operation_count = floor_views.select_viewpoint(
-            self._create_sight(pilot), self._list_needs(), tree, self._random.random()
+            self._create_sight(pilot), self._list_needs(), tree, position, self._random.random()
         )
         self._charge(operation_count)
         min_utility = _MIN_TASK_UTILITY if self.is_task else _MIN_UTILITY
@@ -95,6 +95,7 @@ class FloorSurvey:
 
     def select_turn(self, pilot: Pilot, yaw_rad: float, view_rad: float) -> float | None:
         """Return the turn towards the most unfinished floor, or None to keep scanning."""
+        self._yaw_rad = yaw_rad
         if not self._is_viewing:
             return None
         position = pilot.voxels.convert_to_metres(pilot.voxels.point)
@@ -142,6 +143,8 @@ class FloorSurvey:
             pilot.view_slope,
             store.focal_length,
             store.pixel_m,
+            pilot.is_looking_ahead(self._planned_at),
+            self._yaw_rad,
         )
 
     def _list_needs(self) -> Records:

@@ -1,4 +1,4 @@
-"""Selects the position and the yaw from which a scout verifies the most floor."""
+"""Selects the flight and the yaw with which a scout verifies the most floor."""
 
 import math
 from typing import Final, NamedTuple
@@ -8,34 +8,47 @@ import numpy as np
 from tilemesh.exploration.arrays import Doubles, Mask
 from tilemesh.exploration.blocks import OCCUPIED, has_state
 from tilemesh.exploration.sectors import SectorGrid, get_sector
-from tilemesh.kernels import compile_kernel
+from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.kernel import Integers, Record, Records
 from tilemesh.model.verification.columns import (
     FIRST_SLICE_M,
     HORIZON_M,
-    MIN_SWEEPS,
     SLICE_COUNT,
     SLICE_M,
 )
-from tilemesh.model.verification.frame_evidence import BAR_M, compute_solid_score, compute_sweeps
+from tilemesh.model.verification.frame_evidence import BAR_M, compute_sweeps, estimate_closed_score
 from tilemesh.protocol.geometry import Vector
 
 AZIMUTH_COUNT: Final = 24
-NEED_OPERATIONS: Final = 250
-"""Per need in range of a position."""
+NEED_OPERATIONS: Final = 150
+"""Per need and frame."""
 
 _CANDIDATE_COUNT: Final = 36
-_FIXED_COST_M: Final = 4.0
+_FIXED_COST_M: Final = 2.0
 _MIN_HEIGHT_M: Final = 0.5
-_MAX_HEIGHT_M: Final = 2.3
+_MAX_HEIGHT_M: Final = 1.9
 """Above the floor that a viewpoint is sampled for."""
 _SIGHT_HEIGHT_M: Final = 0.5
 _MIN_DISTANCE_M: Final = 0.8
 _DEPTH_SHARE: Final = 0.92
 """The mean depth of a point in the image, relative to its horizontal distance."""
-_DWELL_FRAME_COUNT: Final = 2.0
-_SUPPORT_FACTOR: Final = 4.0
-"""Makes an untouched column's deficit of support weigh as much as that of one slice."""
+_STEP_M: Final = 0.5
+_MAX_STEP_COUNT: Final = 6
+"""A flight has a frame for each step, and is judged by its last ones."""
+_TURNING_FRAME_SHARE: Final = 0.5
+"""Of the frames that show a need, while the camera turns towards the needs."""
+_AHEAD_COSINES: Final = (0.42, 0.92)
+"""Between these directions, a need comes into the view of a camera that glances ahead."""
+_DWELL_FRAME_COUNT: Final = 0.3
+"""In each direction, at the flight's end."""
+_TURN_COST_M: Final = 0.3
+"""Per radian, while the camera has to face the direction of flight."""
+_MIN_CLIMB_M: Final = 0.1
+_LEVEL_SHARE: Final = 0.3
+"""Of the sweeps of the slice at the camera's height, unless each step climbs `_MIN_CLIMB_M`."""
+_FLOOR_SLOPE_SHARE: Final = 0.9
+_SUPPORT_FACTOR: Final = 3.0
+"""Makes an untouched column's deficit of `lone_gap_score` weigh as much as those of all slices."""
 _TYPICAL_DEFICIT: Final = 150.0
 
 
@@ -49,6 +62,9 @@ class Sight(NamedTuple):
     max_slope: float
     focal_length: float
     pixel_m: float
+    is_looking_ahead: bool
+    """Near thin objects, the camera faces the direction of flight."""
+    yaw_rad: float
 
 
 @compile_kernel
@@ -78,24 +94,35 @@ def _is_visible(sight: Sight, position: Vector, dx: float, dy: float, dz: float)
     return True
 
 
-@compile_kernel
-def _measure_progress(
-    sight: Sight, need: Record, distance_m: float, height_m: float, frame_count: float
-) -> float:
-    """Return by how much `frame_count` frames shorten the vector of a need's deficits."""
-    depth_m = _DEPTH_SHARE * distance_m
-    ray_count = (sight.pixel_m * sight.focal_length) ** 2 * height_m / depth_m**3
-    gain = frame_count * ray_count * compute_solid_score(distance_m)
-    gain *= height_m < sight.max_slope * distance_m
-    before = (_SUPPORT_FACTOR * need.deficits[0]) ** 2
-    after = (_SUPPORT_FACTOR * max(need.deficits[0] - gain, 0)) ** 2
-    gain = frame_count * compute_sweeps(BAR_M * sight.focal_length / depth_m)
+@compile_inline_kernel
+def _add_evidence(
+    sight: Sight,
+    evidence: Doubles,
+    distance_m: float,
+    height_m: float,
+    frame_count: float,
+    level_share: float,
+) -> None:
+    """Add what `frame_count` frames give against each of a need's deficits."""
+    if not (_MIN_DISTANCE_M < distance_m < sight.max_distance_m and height_m > _MIN_HEIGHT_M):
+        return
+    if height_m < _FLOOR_SLOPE_SHARE * sight.max_slope * distance_m:
+        evidence[0] += frame_count * estimate_closed_score(distance_m, height_m, sight.focal_length)
+    gain = frame_count * compute_sweeps(BAR_M * sight.focal_length / (_DEPTH_SHARE * distance_m))
     for index in range(SLICE_COUNT):
         offset_m = abs(FIRST_SLICE_M + (index + 0.5) * SLICE_M - height_m)
-        deficit = float(need.deficits[index + 1])
-        least = min(deficit, MIN_SWEEPS / 2) if offset_m <= HORIZON_M else 0.0
-        is_visible = offset_m < sight.max_slope * distance_m - SLICE_M / 2
-        before, after = before + deficit**2, after + max(deficit - gain * is_visible, least) ** 2
+        if offset_m < sight.max_slope * distance_m - SLICE_M / 2:
+            evidence[index + 1] += gain * (level_share if offset_m <= HORIZON_M else 1.0)
+
+
+@compile_inline_kernel
+def _measure_progress(need: Record, evidence: Doubles) -> float:
+    """Return by how much `evidence` shortens the vector of a need's deficits."""
+    before = after = 0.0
+    for index in range(len(evidence)):
+        factor, deficit = 1.0 if index else _SUPPORT_FACTOR, float(need.deficits[index])
+        before += (factor * deficit) ** 2
+        after += (factor * max(deficit - evidence[index], 0)) ** 2
     before, after = math.sqrt(before) / _TYPICAL_DEFICIT, math.sqrt(after) / _TYPICAL_DEFICIT
     # A column that is left unfinished is lost, so the last part of its deficit is worth most.
     return float(need.weight * (math.sqrt(before + 0.1) - math.sqrt(after + 0.1)))
@@ -106,7 +133,7 @@ def measure_gains(
     sight: Sight, needs: Records, position: Vector, frame_count: float
 ) -> tuple[Doubles, int]:
     """Return the gain of each azimuth from `position`, and the count of needs in range."""
-    gains, count = np.zeros(AZIMUTH_COUNT), 0
+    gains, evidence, count = np.zeros(AZIMUTH_COUNT), np.empty(1 + SLICE_COUNT), 0
     for index in range(len(needs)):
         need = needs[index]
         dx, dy = need.position[0] - position[0], need.position[1] - position[1]
@@ -114,22 +141,47 @@ def measure_gains(
         if not (_MIN_DISTANCE_M < distance_m < sight.max_distance_m and height_m > _MIN_HEIGHT_M):
             continue
         count += 1
-        gain = _measure_progress(sight, need, distance_m, height_m, frame_count)
+        evidence[:] = 0
+        _add_evidence(sight, evidence, distance_m, height_m, frame_count, _LEVEL_SHARE)
+        gain = _measure_progress(need, evidence)
         if gain > 0 and _is_visible(sight, position, dx, dy, _SIGHT_HEIGHT_M - height_m):
             gains[round(math.atan2(dy, dx) / math.tau * AZIMUTH_COUNT) % AZIMUTH_COUNT] += gain
     return gains, count
 
 
 @compile_kernel
-def _measure_rate(gains: Doubles) -> float:
-    """A frame covers a quarter of the azimuths, so gains in one direction come soonest."""
-    peak = 0.0
-    for first in range(AZIMUTH_COUNT):
-        total = 0.0
-        for index in range(first, first + AZIMUTH_COUNT // 4):
-            total += gains[index % AZIMUTH_COUNT]
-        peak = max(peak, total)
-    return (peak + float(gains.sum())) / 2
+def _measure_flight(
+    sight: Sight, needs: Records, start: Vector, end: Vector, length_m: float
+) -> tuple[float, int]:
+    """Return the gain per metre of a flight of `length_m`, and the count of needs times frames."""
+    dx, dy, dz = end[0] - start[0], end[1] - start[1], end[2] - start[2]
+    heading_rad, direct_m = math.atan2(dy, dx), math.sqrt(dx * dx + dy * dy + dz * dz)
+    step_count = max(min(round(direct_m / _STEP_M), _MAX_STEP_COUNT), 1)
+    level_share = 1.0 if abs(dz) * _STEP_M > _MIN_CLIMB_M * direct_m else _LEVEL_SHARE
+    cosine, sine = math.cos(heading_rad), math.sin(heading_rad)
+    evidence, total, count = np.empty(1 + SLICE_COUNT), 0.0, 0
+    for index in range(len(needs)):
+        point = needs[index].position
+        x, y, z = point[0] - end[0], point[1] - end[1], end[2] - point[2]
+        if x * x + y * y > (sight.max_distance_m + _STEP_M * step_count / 2) ** 2 or z < 0:
+            continue
+        evidence[:], count = 0, count + 1
+        for step in range(step_count):
+            share = step * _STEP_M / max(direct_m, _STEP_M)
+            u, v = x + share * dx, y + share * dy
+            distance_m = math.sqrt(u * u + v * v)
+            frame_count = _TURNING_FRAME_SHARE
+            if sight.is_looking_ahead:
+                low, high = _AHEAD_COSINES
+                frame_count = ((u * cosine + v * sine) / distance_m - low) / (high - low)
+                frame_count = min(max(frame_count, 0), 1)
+            frame_count += _DWELL_FRAME_COUNT * (step == 0)
+            _add_evidence(sight, evidence, distance_m, z - share * dz, frame_count, level_share)
+        gain = _measure_progress(needs[index], evidence)
+        if gain > 0 and _is_visible(sight, end, x, y, _SIGHT_HEIGHT_M - z):
+            total += gain
+    turn_rad = math.acos(math.cos(heading_rad - sight.yaw_rad)) * sight.is_looking_ahead
+    return total / (_FIXED_COST_M + length_m + _TURN_COST_M * turn_rad), count * step_count
 
 
 @compile_kernel
@@ -140,7 +192,7 @@ def _get_node_position(sight: Sight, node: Record) -> Vector:
 
 @compile_kernel
 def select_viewpoint(
-    sight: Sight, needs: Records, tree: Records, phase: float
+    sight: Sight, needs: Records, tree: Records, start: Vector, phase: float
 ) -> tuple[int, float, int]:
     """Return the sampled node with the most gain per cost, that ratio, and the operations."""
     densities, stride = np.zeros(len(tree)), 1 + len(needs) // 24
@@ -157,9 +209,9 @@ def select_viewpoint(
         if phase >= 1:
             phase %= 1
             position = _get_node_position(sight, tree[index])
-            gains, need_count = measure_gains(sight, needs, position, _DWELL_FRAME_COUNT)
-            cost_m = _FIXED_COST_M + abs(tree[index].cost * sight.voxel_m - 1)
-            utility, count = _measure_rate(gains) / cost_m, count + need_count
+            length_m = tree[index].cost * sight.voxel_m
+            utility, need_count = _measure_flight(sight, needs, start, position, length_m)
+            count += need_count
             if utility > best_utility:
                 best, best_utility = index, utility
     sampling_count = len(tree) * (len(needs) // stride) + _CANDIDATE_COUNT * len(needs)

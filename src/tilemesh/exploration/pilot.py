@@ -132,6 +132,10 @@ class Pilot:
     def _target(self) -> Vector:
         return self._path.end if self._path else self.voxels.point
 
+    def is_looking_ahead(self, now: float) -> bool:
+        """Return whether the camera faces the direction of flight, as it does near thin objects."""
+        return now < self._caution_s
+
     def steer(
         self,
         now: float,
@@ -160,7 +164,7 @@ class Pilot:
         if (heading_rad := self.passages.heading_rad) is not None:
             turn_rad = math.remainder(heading_rad - yaw_rad, math.tau)
             turn_rad += math.copysign(_SWING_SHARE * view_rad, turn_rad)
-        if waypoint and now < self._caution_s:
+        if waypoint and self.is_looking_ahead(now):
             waypoint, turn_rad = self._look_ahead(waypoint, yaw_rad, view_rad)
         return waypoint and self.voxels.convert_to_metres(waypoint), yaw_rad + turn_rad
 

@@ -1,5 +1,7 @@
 """Wrong answers that plans and routes still give. See docs/known-issues.md."""
 
+from dataclasses import replace
+
 import pytest
 
 from testbed.viewer.box_maps import PERSON, BoxMap
@@ -29,3 +31,14 @@ def test_target_on_true_floor_beside_a_hole_has_a_route():
     building = BoxMap(openings=[(2, 8, 9.5, 10), (4, 2, 6, 4)])
     building.add_stairs(2, 8, 10)
     assert building.find_route(PERSON, 1, 6.2, 3).reason is None
+
+
+@expect_failure("a stretcher's way closes where the map lacks a part of a tread")
+def test_stretcher_passes_stairs_of_which_a_patch_is_unseen():
+    building = BoxMap(openings=[(2, 10.5, 9.5, 12)])
+    building.add_stairs(2, 10.5, 12)
+    stretcher = replace(PERSON, width_m=1)
+    if building.find_route(stretcher, 1, 11, 5).reason:
+        pytest.fail("the whole stairs have no route")
+    building.volume.crossings[24:26, 44:46, 1:5] = 0
+    assert building.find_route(stretcher, 1, 11, 5).reason is None

@@ -35,6 +35,13 @@ MAX_GAP_SCORE: Final = 4 * GAP_UNITS
 """Above this, a pixel has a gap. One ray that sinks into solid floor stays below it."""
 MIN_SOLID_SCORE: Final = GAP_UNITS // 2
 """Negated, the highest mean of any four adjacent pixels."""
+LONE_GAP_UNITS: Final = 8
+"""The unit of `lone_gap_score`, the log-likelihood ratio of one gap against solid floor."""
+MIN_CLOSED_SCORE: Final = 5 * LONE_GAP_UNITS
+_MIN_ADJACENT_CLOSED_SCORE: Final = 2 * LONE_GAP_UNITS
+"""Negated, the highest `lone_gap_score` of a verified pixel, and of those adjacent to it."""
+MAX_LONE_GAP_SCORE: Final = 10 * LONE_GAP_UNITS
+"""Above this, a pixel has a lone gap."""
 MARGIN_PIXELS: Final = 2
 """Around a verified pixel, this many have support. A pixel can seem supported with a third of it
 over a hole, and a person's centre must stay 0.5 m from a drop of which nothing warns."""
@@ -43,11 +50,13 @@ COLUMN_DTYPE: Final = np.dtype(
     [
         ("z", np.float32),  # NaN if the column does not exist.
         ("sweeps", np.int8, SLICE_COUNT),  # Negative after a hit.
+        ("low_sweeps", np.int8),  # The same for the space under the first slice.
         ("frame_count", np.uint8),  # With returns from the surface. If 0, `z` is a neighbour's.
         ("return_count", np.uint8),
         ("central_count", np.uint8),
         ("attempt_count", np.uint8),  # Frames that had it in range, hidden or not.
         ("gap_score", np.int8),
+        ("lone_gap_score", np.int8),  # The same for one gap of 0.15 m.
         ("edge_score", np.int8),  # The same for rays that sink, even if they only skim a slope.
         ("relief_score", np.int8),  # Each score rises with the frames that show its hazard.
         ("drop_score", np.int8),
@@ -80,7 +89,11 @@ _MIN_GAP_COUNT: Final = 3
 _MAX_GAP_RISE_M: Final = 0.15
 _GAP_SURROUNDINGS_M: Final = 0.75
 """Stairs and rubble have pits too. Around a gap, ground within the second is within the first."""
-_MIN_LEDGE_M: Final = 0.1
+_MIN_RING_COUNT: Final = 14
+"""Of 16 pixels."""
+_MAX_RING_RISE_M: Final = 0.2
+_MIN_LEDGE_M: Final = 0.07
+"""A step of 0.1 m, as measured between the mean heights of pixels that it may cross."""
 _MIN_STAIR_RISE_M: Final = 0.2
 """Over the two outer pixels of a line of five."""
 _DIRECTIONS: Final = ((1, 0), (0, 1), (1, 1), (1, -1))
@@ -180,7 +193,8 @@ def _read_neighbors(window: Window, x: int, y: int, z: float, neighbors: Records
         is_open &= ring == MARGIN_PIXELS and parent.is_whole and diagonal.is_whole
         neighbor.is_floor = not (is_wall or is_open)
         neighbor.is_whole = max(other.edge_score, other.gap_score) <= _WHOLE_SCORE
-        if neighbor.is_floor and not is_supported(other):
+        max_score = (-MIN_CLOSED_SCORE, -_MIN_ADJACENT_CLOSED_SCORE, MAX_LONE_GAP_SCORE)[ring]
+        if neighbor.is_floor and (other.lone_gap_score > max_score or not is_supported(other)):
             return False
     return True
 
@@ -231,6 +245,20 @@ def _is_gap(window: Window, column: Record, x: int, y: int, neighbors: Records) 
 
 
 @compile_inline_kernel
+def _is_amid_level_floor(window: Window, x: int, y: int, z: float) -> bool:
+    """Return whether the outer ring around the pixel (x, y) is level, unlike stairs and rubble."""
+    low_m, high_m, count = np.inf, -np.inf, 0
+    for index in range(_SIDE**2):
+        dx, dy = index // _SIDE - MARGIN_PIXELS, index % _SIDE - MARGIN_PIXELS
+        page = find_page(window, x + dx, y + dy, z, _GAP_SURROUNDINGS_M)
+        if page >= 0 and max(abs(dx), abs(dy)) == MARGIN_PIXELS:
+            other = window.columns[page, (x + dx) % TILE_PIXELS, (y + dy) % TILE_PIXELS]
+            if other.frame_count and not other.is_wall:
+                low_m, high_m, count = min(low_m, other.z), max(high_m, other.z), count + 1
+    return count >= _MIN_RING_COUNT and high_m - low_m <= _MAX_RING_RISE_M
+
+
+@compile_inline_kernel
 def _is_at_ledge(neighbors: Records) -> bool:
     """Return whether a single step, unlike stairs or the foot of a ramp, touches the middle pixel.
 
@@ -247,7 +275,8 @@ def _is_at_ledge(neighbors: Records) -> bool:
             if near.is_floor and far.is_floor:
                 outer_m, outer_count = outer_m + sign * (far.z - near.z), outer_count + 1
         outer_m *= 2 / max(outer_count, 1)
-        if abs(inner_m) - abs(outer_m) > _MIN_LEDGE_M and abs(outer_m) < _MIN_STAIR_RISE_M:
+        rise_m = outer_m * np.sign(inner_m)  # Negative beside a kerb.
+        if abs(inner_m) - max(rise_m, 0) > _MIN_LEDGE_M and rise_m < _MIN_STAIR_RISE_M:
             return True
     return False
 
@@ -263,6 +292,10 @@ def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Rec
     sweeps, top_sweeps = get_least_sweeps(column, SLICE_COUNT - 1), column.sweeps[SLICE_COUNT - 1]
     if sweeps < HIT_SWEEPS:
         return _CONFINED
+    has_relief = column.low_sweeps < -MIN_SWEEPS or column.lone_gap_score > MAX_LONE_GAP_SCORE
+    if has_relief and _is_amid_level_floor(window, x, y, float(column.z)):
+        return _CONFINED
+    sweeps = min(sweeps, column.low_sweeps)
     if sweeps < MIN_SWEEPS or HIT_SWEEPS <= top_sweeps < MIN_SWEEPS or not is_supported(column):
         return 0
     if not (_read_neighbors(window, x, y, float(column.z), neighbors) and _is_solid(neighbors)):
@@ -281,7 +314,7 @@ def _judge_column(window: Window, column: Record, x: int, y: int, neighbors: Rec
         is_stepped |= other.is_floor and abs(other.z - column.z) > _MAX_FLAT_RISE_M
     if is_x_hit and is_y_hit:  # An oblique wall or beam through both can cut this pixel's corner.
         return 0
-    if is_stepped and _is_at_ledge(neighbors):
+    if _is_at_ledge(neighbors):
         return 0
     is_uneven = is_stepped or column.relief_score > 0
     if top_sweeps < 0 or is_low:

@@ -6,6 +6,8 @@ Returns give support from above, and hits in a person's space. Rays that cross a
 A grating of deep bars stops every ray. But a ray that enters a gap of width g at a distance d sinks
 by up to g / d of the camera's height, against a noise of 1%. Such a *pit* is found among the
 adjacent returns of one image, which share its pose error. Steps and slopes have none.
+
+A lone gap, a kerb or a low bar shows in few returns, so each has a score of its own, from `relief`.
 """
 
 import math
@@ -15,10 +17,12 @@ import numpy as np
 
 from tilemesh.kernels import compile_inline_kernel, compile_kernel
 from tilemesh.model.kernel import Bytes, Floats, Integers, Record, Records, as_int
+from tilemesh.model.verification import relief
 from tilemesh.model.verification.columns import (
     FIRST_SLICE_M,
     GAP_UNITS,
     HORIZON_M,
+    LONE_GAP_UNITS,
     MAX_STEP_M,
     MIN_BARRIER_SCORE,
     MIN_DROP_SCORE,
@@ -37,7 +41,7 @@ from tilemesh.protocol.geometry import Vector
 BAR_M: Final = 0.02
 AGREEMENT_FACTOR: Final = 1.06
 """Two depths within this ratio are one surface, and a return this far before both sides is thin."""
-PIXEL_OPERATIONS: Final = 260
+PIXEL_OPERATIONS: Final = 500
 COLUMN_OPERATIONS: Final = 250
 
 _IGNORED, _SURFACE, _GROUND, _LONE, _PAIRED, _THIN = range(6)
@@ -62,6 +66,23 @@ _PIT_SCORE: Final = 3 * GAP_UNITS
 _PASS_SCORE: Final = 3 * GAP_UNITS // 2
 """Lower, since one reading in 500 is an outlier beyond the floor."""
 _GAP_SCORE_LIMITS: Final = (-3 * GAP_UNITS, 127)
+_LONE_GAP_SCORE_LIMITS: Final = (-10 * LONE_GAP_UNITS, 127)
+_MAX_LONE_GAP_STEP: Final = 6.0
+"""The most that one frame adds to the log-likelihood ratio."""
+_MAX_GAP_PROBABILITY: Final = 0.99
+_MIN_RAY_SLOPE: Final = 0.1
+"""A flatter ray gives no relief."""
+_CLOSED_RATE_M2: Final = 0.4
+_MAX_MEAN_CLOSED_STEP: Final = 3.2
+"""Both are those of `estimate_closed_score`."""
+_COVERAGE_FACTOR: Final = 1.2
+"""Dense rays that cover the reciprocal of this share of a pixel's reach cover the pixel itself."""
+_GAP_CENTER_M: Final = 0.045
+"""From where a ray sinks to the centre of its gap, on average."""
+_RELIEF_REACH_M: Final = 0.07
+"""A return's relief counts for the pixels within this distance, which covers a frame's error."""
+_MIN_BUMP_COUNT: Final = 3
+"""Fewer may be outliers, and only ask for more sweeps."""
 _FAR_RIM_PIXELS: Final = 6
 _PROBE_DEPTH_M: Final = 0.04
 _PASS_DEPTH_M: Final = 0.15
@@ -72,7 +93,7 @@ _MAX_SWEEPS: Final = 3 * MIN_SWEEPS // 2
 _WALL_SLICE_BIT: Final = 1 << int((MAX_STEP_M - FIRST_SLICE_M) / SLICE_M)
 _LONE_SWEEPS: Final = MIN_SWEEPS // 2
 _MAX_FRAME_WEIGHT: Final = 12
-_CLOSE_SHARE: Final = 0.7
+_CLOSE_SHARE: Final = 0.5
 
 _TOTAL_DTYPE: Final = np.dtype(
     [
@@ -83,6 +104,9 @@ _TOTAL_DTYPE: Final = np.dtype(
         ("central_count", np.uint8),
         ("surface_count", np.uint8),
         ("pit_count", np.uint8),
+        ("gap_area_m2", np.float32),  # The positions of a lone gap that the returns would show.
+        ("gap_ratio", np.float32),  # The sum of their likelihood ratios, weighted by that area.
+        ("bump_count", np.uint8),  # Of the largest object.
         ("thin_count", np.uint8),
         ("surface_slices", np.uint8),  # Bit sets.
         ("thin_slices", np.uint8),
@@ -228,9 +252,8 @@ def classify_returns(
 def _start_column(column: Record, z: float) -> None:
     column.z, column.is_wall = z, False
     column.frame_count = column.return_count = column.central_count = 0
-    column.relief_score = column.gap_score = column.edge_score = column.drop_score = (
-        column.barrier_score
-    ) = 0
+    column.gap_score = column.lone_gap_score = column.edge_score = column.drop_score = 0
+    column.relief_score = column.barrier_score = column.low_sweeps = 0
     for index in range(SLICE_COUNT):
         column.sweeps[index] = 0
 
@@ -290,6 +313,70 @@ def _add_return(
                 total.sum += height_cm
                 total.return_count += 1
                 total.central_count += is_central
+            elif kind == _GROUND and height >= _GROUND_TOLERANCE_M:  # Debris has fallen on it.
+                total.bump_count = min(total.bump_count + 1, _MIN_BUMP_COUNT)
+
+
+@compile_inline_kernel
+def _add_relief(
+    camera: Camera,
+    window: Window,
+    totals: Records,
+    offset: Vector,
+    area_m2: float,
+    ratio: float,
+    bump_count: int,
+) -> None:
+    """Record a bump at `offset` from the camera, or if `bump_count` is 0, a gap's `ratio`."""
+    x, y, z = camera.position
+    x, y, z = (x + offset[0]) / camera.pixel_m, (y + offset[1]) / camera.pixel_m, z + offset[2]
+    reach = _RELIEF_REACH_M / camera.pixel_m * (bump_count != 1)
+    tolerance_m = _SAME_SURFACE_M if bump_count else _PASS_DEPTH_M
+    for i in range(math.floor(x - reach), math.floor(x + reach) + 1):
+        for j in range(math.floor(y - reach), math.floor(y + reach) + 1):
+            page = find_page(window, i, j, z - FIRST_SLICE_M * (bump_count > 0), tolerance_m)
+            if page >= 0:
+                total = totals[page, i % TILE_PIXELS, j % TILE_PIXELS]
+                total.bump_count = max(total.bump_count, bump_count)
+                total.gap_area_m2 += area_m2
+                total.gap_ratio += area_m2 * ratio
+
+
+@compile_kernel
+def _total_relief(
+    camera: Camera, depth: Floats, kinds: Bytes, window: Window, totals: Records
+) -> None:
+    heights, inverse_depths = np.empty(depth.shape, np.float32), np.empty(depth.shape, np.float32)
+    is_tested, focal_length = np.empty(depth.shape, np.bool_), min(camera.intrinsics[:2])
+    for row, column in np.ndindex(depth.shape):
+        value, ray = float(depth[row, column]), _get_ray(camera, row, column)
+        value = min(value, 4 * camera.max_distance_m) if value > 0 else np.nan
+        heights[row, column], inverse_depths[row, column] = value * ray[2], 1 / value
+        is_tested[row, column] = (
+            value * ray[2] < -_MIN_CAMERA_HEIGHT_M / 2 and ray[2] < -_MIN_RAY_SLOPE
+        )
+    shares = relief.measure_relief(heights, inverse_depths, is_tested)
+    i, j = (0, 1) if abs(camera.rotation[2, 1]) >= abs(camera.rotation[2, 0]) else (1, 0)
+    for row, column in np.argwhere(np.isfinite(shares[:-1, :-1])):
+        ray, share = _get_ray(camera, row, column), float(shares[row, column])
+        value = float(heights[row, column]) / ray[2] / (1 - min(share, 0))  # Where it sinks.
+        offset = value * ray[0], value * ray[1], value * ray[2]
+        distance_m, spacing_m = math.sqrt(offset[0] ** 2 + offset[1] ** 2), value / focal_length
+        if distance_m > camera.max_distance_m:
+            continue
+        if relief.is_bump(shares, heights, row, column):
+            count = relief.count_bumps(shares, heights, depth, row, column, focal_length)
+            _add_relief(camera, window, totals, offset, 0.0, 0.0, count)
+        elif kinds[row, column] == _GROUND or share < 0:
+            row_spacing_m = spacing_m * value / -offset[2]
+            next_share = float(shares[row + i, column + j])
+            ratio = relief.compute_gap_ratio(
+                share, next_share, distance_m, row_spacing_m, spacing_m
+            )
+            area_m2 = spacing_m * min(_COVERAGE_FACTOR * row_spacing_m, relief.GAP_M)
+            scale = 1 + _GAP_CENTER_M / distance_m
+            offset = scale * offset[0], scale * offset[1], offset[2]
+            _add_relief(camera, window, totals, offset, area_m2, ratio, 0)
 
 
 @compile_kernel
@@ -314,6 +401,7 @@ def _total_returns(camera: Camera, depth: Floats, kinds: Bytes, window: Window) 
             for j in range(-1, 2):
                 is_own = i == 0 and j == 0
                 _add_return(window, totals, math.floor(x) + i, math.floor(y) + j, z, kind, is_own)
+    _total_relief(camera, depth, kinds, window, totals)
     return totals
 
 
@@ -395,6 +483,13 @@ def compute_solid_score(distance_m: float) -> float:
 
 
 @compile_inline_kernel
+def estimate_closed_score(distance_m: float, height_m: float, focal_length: float) -> float:
+    """Return by how much a frame of solid floor lowers `lone_gap_score`, from simulations."""
+    step = min(_CLOSED_RATE_M2 * focal_length * height_m / distance_m**3, _MAX_MEAN_CLOSED_STEP)
+    return LONE_GAP_UNITS * step
+
+
+@compile_inline_kernel
 def compute_sweeps(hit_probability: float) -> float:
     return -SWEEPS_PER_HIT * math.log(1 - min(hit_probability, _MAX_HIT_PROBABILITY))
 
@@ -409,6 +504,28 @@ def _update_gap_scores(
     column.gap_score = min(max(column.gap_score + score, low), high)
     score = _PASS_SCORE * sink_count - solid_score
     column.edge_score = min(max(column.edge_score + score, low), high)
+
+
+@compile_inline_kernel
+def _update_relief(camera: Camera, column: Record, total: Record, distance_m: float) -> None:
+    """Update the evidence on lone gaps, and on objects under the first slice."""
+    is_seen = camera.is_moved and total.gap_area_m2 > 0
+    if is_seen:  # A gap that no ray enters gives no evidence.
+        share = total.gap_area_m2 / (camera.pixel_m + 2 * _RELIEF_REACH_M) ** 2
+        ratio = 1 + min(share, _MAX_GAP_PROBABILITY) * (total.gap_ratio / total.gap_area_m2 - 1)
+        score = round(LONE_GAP_UNITS * min(math.log(ratio), _MAX_LONE_GAP_STEP))
+        low, high = _LONE_GAP_SCORE_LIMITS
+        column.lone_gap_score = min(max(column.lone_gap_score + score, low), high)
+    sweeps = as_int(column.low_sweeps)
+    if total.bump_count >= _MIN_BUMP_COUNT:
+        sweeps = max(min(sweeps, 0) - MIN_SWEEPS, -2 * MIN_SWEEPS)
+    elif total.bump_count > 1:
+        sweeps = max(min(sweeps, 0) - MIN_SWEEPS // 4, -2 * MIN_SWEEPS)
+    elif total.bump_count:
+        sweeps = max(sweeps - _LONE_SWEEPS, min(sweeps, 0))
+    elif is_seen:
+        sweeps += round(compute_sweeps(BAR_M * min(camera.intrinsics[:2]) / distance_m))
+    column.low_sweeps = min(sweeps, _MAX_SWEEPS)
 
 
 @compile_inline_kernel
@@ -481,6 +598,7 @@ def add_returns(
             is_near = distance_m < camera.max_distance_m - camera.pixel_m
             sunk = _probe_floor(camera, depth, window, column, dx, dy) if is_near else (0, 0)
             _update_gap_scores(column, total, distance_m, sunk[0], sunk[1])
+            _update_relief(camera, column, total, distance_m)
             offset = dx, dy, float(column.z) - camera.position[2]
             is_swept = _update_slices(
                 camera, depth, column, total, offset, is_near and camera.is_moved

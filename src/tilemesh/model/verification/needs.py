@@ -10,7 +10,8 @@ from tilemesh.model.kernel import Integers, Record, Records, as_int
 from tilemesh.model.verification.columns import (
     HIT_SWEEPS,
     MAX_GAP_SCORE,
-    MIN_SOLID_SCORE,
+    MAX_LONE_GAP_SCORE,
+    MIN_CLOSED_SCORE,
     MIN_SWEEPS,
     SLICE_COUNT,
     get_least_sweeps,
@@ -23,7 +24,7 @@ NEED_DTYPE: Final = np.dtype(
     [
         ("position", np.float32, 3),  # On the floor, in world coordinates.
         ("weight", np.float32),  # About the count of columns that a view can finish.
-        ("deficits", np.uint8, 1 + SLICE_COUNT),  # Of `gap_score`, then of each slice.
+        ("deficits", np.uint8, 1 + SLICE_COUNT),  # Of `lone_gap_score`, then of each slice.
     ]
 )
 NEED_OPERATIONS: Final = 30 * TILE_PIXELS**2
@@ -33,24 +34,29 @@ MAX_ATTEMPT_COUNT: Final = 72
 TARGET_WEIGHT: Final = 8.0
 
 _SIDE: Final = 2
-_SOLID_SCORE: Final = MIN_SOLID_SCORE + 4
+_SUPPORT_DEFICIT: Final = MIN_CLOSED_SCORE // 4
 
 
 def create_targets(positions: NDArray[np.float64]) -> Records:
     """Return the needs of mapped floor that the scout has not seen, each for a square of 1 m."""
     targets = np.zeros(len(positions), NEED_DTYPE)
     targets["position"], targets["weight"] = positions, TARGET_WEIGHT
-    targets["deficits"] = _SOLID_SCORE, *[MIN_SWEEPS] * SLICE_COUNT
+    targets["deficits"] = MIN_CLOSED_SCORE, *[MIN_SWEEPS] * SLICE_COUNT
     return targets
 
 
 @compile_inline_kernel
 def _is_pending(column: Record) -> bool:
-    """Return whether more frames may verify `column`."""
-    is_hole = max(column.gap_score, column.edge_score * (column.frame_count == 0)) > MAX_GAP_SCORE
-    is_hit = get_least_sweeps(column, SLICE_COUNT - 1) < HIT_SWEEPS
+    """Return whether more frames may verify `column`. One without returns may be behind a wall."""
+    is_hole = column.gap_score > MAX_GAP_SCORE
+    is_hole |= column.lone_gap_score > MAX_LONE_GAP_SCORE
+    is_hit = min(get_least_sweeps(column, SLICE_COUNT - 1), column.low_sweeps) < HIT_SWEEPS
     return not (
-        np.isnan(column.z) or column.attempt_count >= MAX_ATTEMPT_COUNT or is_hole or is_hit
+        np.isnan(column.z)
+        or column.frame_count == 0
+        or column.attempt_count >= MAX_ATTEMPT_COUNT
+        or is_hole
+        or is_hit
     )
 
 
@@ -60,19 +66,15 @@ def list_needs(columns: Records, keys: Integers, origin: Vector, pixel_m: float)
     side_count = TILE_PIXELS // _SIDE
     needs, count = np.zeros(len(keys) * side_count**2, NEED_DTYPE), 0
     for page, x, y in np.ndindex(len(keys), side_count, side_count):
-        need, gap_score, floor_count = needs[count], 0, 0
-        for index in range(_SIDE**2):
-            i, j = _SIDE * x + index // _SIDE, _SIDE * y + index % _SIDE
-            column = columns[page, i, j]
-            if _is_pending(column):
-                gap_score, floor_count = gap_score + column.gap_score, floor_count + 1
+        need = needs[count]
         for index in range(_SIDE**2):
             i, j = _SIDE * x + index // _SIDE, _SIDE * y + index % _SIDE
             column = columns[page, i, j]
             if not _is_pending(column):
                 continue
-            deficit = gap_score // floor_count + _SOLID_SCORE
-            deficit = max(deficit, 0 if is_supported(column) else _SOLID_SCORE // 2)
+            deficit = as_int(column.lone_gap_score) + MIN_CLOSED_SCORE
+            is_ready = is_supported(column) and column.low_sweeps >= MIN_SWEEPS
+            deficit = max(deficit, 0 if is_ready else _SUPPORT_DEFICIT)
             need.deficits[0] = max(need.deficits[0], deficit)
             for k in range(SLICE_COUNT):
                 missing = (column.sweeps[k] >= HIT_SWEEPS) * (MIN_SWEEPS - as_int(column.sweeps[k]))

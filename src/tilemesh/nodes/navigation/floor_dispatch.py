@@ -18,7 +18,10 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
 _MIN_TILE_M2: Final = 1.5
-_MAX_AREA_M2: Final = 36.0
+_MAX_AREA_M2: Final = 64.0
+_MIN_ROOF_HEIGHT_M: Final = 2.0
+_ROOF_WEIGHT: Final = 0.15
+"""Surface this far above the highest floor is mostly a roof: far to fly, and seldom walked on."""
 _MAX_ROUND_COUNT: Final = 2
 """Per tile, since some floor cannot be verified. It gets them again when verified floor is lost."""
 _MIN_LOST_M2: Final = 1.0
@@ -39,7 +42,10 @@ class FloorDispatcher:
         """By scout."""
 
     def record_view(self, tile: int, view: TileView) -> None:
-        self._open_m2[tile] = PATCH_AREA_M2 * mark_open_floor(view).any(axis=2).sum()
+        grid, roof_m = self._plan.grid, self._plan.floor_levels_m[-1] + _MIN_ROOF_HEIGHT_M
+        heights_m = grid.get_tile_origin(tile)[2] + grid.cell_m * np.arange(layer.SHAPE[2])
+        weights = mark_open_floor(view) * np.where(heights_m < roof_m, 1, _ROOF_WEIGHT)
+        self._open_m2[tile] = PATCH_AREA_M2 * weights.max(axis=2).sum()
         is_verified = layer.mark_verified(layer.unpack_values(view.verification))
         verified_m2 = PATCH_AREA_M2 * is_verified.sum()
         if verified_m2 < self._verified_m2[tile] - _MIN_LOST_M2:
