@@ -127,6 +127,17 @@ def test_off_for_applies_after_a_resume(bench):
     assert prepare_sortie(bench, "--off-for", OFF_S) >= OFF_S + 120
 
 
+@pytest.mark.parametrize("is_measured", [False, True])
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_tablet_that_takes_a_time_without_the_outage_reports_that(bench, is_measured, has_rebooted):
+    age_launch_record(bench.directory, "tablet", OFF_S, has_rebooted=not is_measured)
+    age_launch_record(bench.other, "tablet-1", OFF_S, has_rebooted=has_rebooted)
+    start_tablet(bench, bench.directory, "tablet", launch="resume")
+    start_tablet(bench, bench.other, "tablet-1")
+    status = read_status(bench.other, "tablet-1")
+    assert (status.t > OFF_S, status.unmeasured_outage_at is None) == (is_measured, is_measured)
+
+
 @pytest.mark.parametrize("first_name", ["tablet", "tablet-1"])
 @pytest.mark.parametrize("is_adopted_estimate", [False, True])
 def test_wrong_estimate_skips_no_flight(bench, first_name, is_adopted_estimate):
@@ -161,3 +172,20 @@ def test_gathered_directory_corrects_an_estimate(bench):
     bench.stop_nodes()
     assert prepare_sortie(bench, "--off-for", OFF_S, "--gather", bench.other.path) > 2 * OFF_S
     assert adopt_sortie(bench).exit_code == 0
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="deadlines are mission times, and every node skips to the latest time that it hears",
+)
+def test_tablet_that_has_run_past_an_estimated_launch_skips_no_flight(bench):
+    age_launch_record(bench.directory, "tablet", OFF_S, has_rebooted=True)
+    age_launch_record(bench.other, "tablet-1", 2 * OFF_S)
+    start_tablet(bench, bench.other, "tablet-1", launch="resume")
+    bench.stop_nodes()
+    launch_s = prepare_sortie(bench, "--off-for", OFF_S)
+    adopt_sortie(bench, "--yes")
+    start_tablet(bench, bench.directory, "tablet")
+    start_tablet(bench, bench.other, "tablet-1")
+    assert read_status(bench.directory, "tablet").t < launch_s + 10

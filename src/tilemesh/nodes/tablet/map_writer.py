@@ -47,6 +47,8 @@ class MapWriter:
         self._disk, self._layout = disk, layout
         self.newest_views: dict[int, StoredView] = {}
         self.status: SwarmStatus | None = None
+        self.status_digests: dict[int, int] = {}
+        """By tile, that of the view that was held at the time of the loaded status."""
         self.failure: Failure | None = None
         """Why the last `load` or `sync` failed."""
         self.is_loaded = False
@@ -118,8 +120,11 @@ class MapWriter:
                 with suppress(msgspec.DecodeError, TypeError):  # The layout has no checksum.
                     self._layout = self._layout.add_earlier_sorties(store.read_layout())
             self._sequence = store.read_last_sequence()
-            self.newest_views = {view.tile: view for view in store.read_views()}
+            views = list(store.read_views())
+            self.newest_views = {view.tile: view for view in views}
             self.status = self._synced_status = store.read_status()
+            stored_s = self.get_stored_time()
+            self.status_digests = {view.tile: view.digest for view in views if view.t <= stored_s}
 
     def _salvage_views(self) -> list[StoredView]:
         """Return the views for a new database. The swarm has only the newest, and may be gone."""

@@ -94,7 +94,7 @@ class Tablet(MeshNode):
         history = SiteHistory(platform.disk.open_file, plan, context.model)
         self._stalls = StallMonitor(context, self._directory, self._views, history)
         self._archiver = Archiver(context, self._directory, history, now)
-        checkpoint_file = history.open_checkpoint(plan.sortie.number)
+        self._checkpoint_file = checkpoint_file = history.open_checkpoint(plan.sortie.number)
         self._checkpoint = CheckpointCopy(node_id, plan, platform, self._mesh, checkpoint_file)
         self._copier = HistoryCopier(context, history)
         self._reconciler = Reconciler(
@@ -123,12 +123,13 @@ class Tablet(MeshNode):
             self._views.store_entry(row.tile, CachedView(name, row.data))
         self._feed = FeedReceiver(context, self._directory, self._views, now, stored_status)
         self._superseded_versions = stored_status.superseded_versions if stored_status else {}
-        self._times = TileTimes(plan.grid.tile_count, stored_status)
+        self._times = TileTimes(plan.grid.tile_count, stored_status, self._store.status_digests)
         stored_at = stored_status.t if stored_status else -math.inf
         rows = self._store.newest_views.values()
         self._restorer.load_observation_times(rows, self._times, stored_at)
         self._contacts = ContactTable(plan, stored_status)
         self._poses = PoseTable(plan, stored_status)
+        self._poses.load_radii(self._checkpoint_file, (r.tile for r in rows if r.t > stored_at))
         self._mesh.raise_shared_value(stored_status.flight_order if stored_status else b"")
         self._changes.add_cells(stored_status.changed_cells if stored_status else {})
         self._people = PersonTable(
@@ -314,13 +315,13 @@ class Tablet(MeshNode):
             if self._get_version(view.tile) == view.version:
                 self._restorer.record_observation_time(view.tile, metadata.evidence_at or now)
                 self._times.record_evidence_time(view.tile, metadata.evidence_at)
-                self._times.record_observation(now, view.tile, metadata.observed_at)
+                self._times.record_observation(now, view.tile, metadata.observed_at, view.digest)
             if self._poses.record_radius(view.tile, metadata.radius_code):
                 self._status_s = now  # The radius is committed together with its view.
         for item in batch.observations:
             is_stored &= self._has_view(item.tile, item.version, Quality.FULL)
-            if self._get_version(item.tile) == item.version:
-                self._times.record_observation(now, item.tile, item.observed_at)
+            if (held := self._views.get_name(item.tile)) and held.version == item.version:
+                self._times.record_observation(now, item.tile, item.observed_at, held.digest)
         feed.record_batch(now, batch, deferred_tiles, is_stored)
         self._stalls.record_index(feed.tiles[0], batch.index)
         self._archiver.record_index(batch.shard, batch.index)

@@ -1,5 +1,6 @@
 """Prepares a tablet's disk for a later sortie, while its node is not running."""
 
+import math
 from contextlib import suppress
 from itertools import pairwise
 from typing import Final
@@ -69,6 +70,7 @@ def prepare_tablet(disk: Disk, tablet_id: int, plan: MissionPlan, now: float) ->
     initialize_witness(disk, tablet_id, plan)
     model, version = SceneModel(plan.merge_rule), replace_epoch(1, sortie.first_epoch)
     history = SiteHistory(disk.open_file, plan, model)
+    now = max(now, math.nextafter(writer.get_stored_time(), math.inf))  # No status covers them.
     for tile in range(plan.grid.tile_count if writer.is_loaded else 0):
         start, held = history.read_start(sortie.number, tile), writer.newest_views.get(tile)
         if not (start and (state := start.load_state())):

@@ -1,7 +1,7 @@
 """When each tile of the tablet's map was observed, as its shard has said."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Final
 
 import numpy as np
@@ -22,7 +22,11 @@ _MAX_CLOCK_SKEW_S: Final = 2.0
 class TileTimes:
     """Times are mission seconds; see `tile_blocks` for two special values."""
 
-    def __init__(self, tile_count: int, status: SwarmStatus | None) -> None:
+    def __init__(
+        self, tile_count: int, status: SwarmStatus | None, digests: Mapping[int, int] | None = None
+    ) -> None:
+        """`digests` has, by tile, that of the view to which the times of `status` apply."""
+        self._digests: dict[int, int | None] = dict(digests or {})
         self._times: Times = np.zeros((_ROW_COUNT, tile_count), _DTYPE)
         """By row and tile: the storeys' times, that of the newest evidence, and the older floor."""
         self._encoded = status.tile_times if status else b""
@@ -56,8 +60,16 @@ class TileTimes:
     def record_evidence_time(self, tile: int, evidence_at: int) -> None:
         self._times[_EVIDENCE_ROW, tile], self._encoded = evidence_at, b""
 
-    def record_observation(self, now: float, tile: int, observed_at: Sequence[int]) -> None:
-        """`observed_at` is for the held version, which may have older floor than the one before."""
+    def record_observation(
+        self, now: float, tile: int, observed_at: Sequence[int], digest: int | None = None
+    ) -> None:
+        """`observed_at` is for the held view, which may have older floor than the one before.
+
+        While its `digest` is unchanged, a later time stays: a new leader, as after a launch, does
+        not know of the sightings that changed nothing.
+        """
+        is_unchanged = digest is not None and self._digests.get(tile) == digest
+        self._digests[tile] = digest
 
         def limit_time(t: int) -> int:
             credible_at = min(t, int(now)) if t <= now + _MAX_CLOCK_SKEW_S else UNKNOWN_TIME
@@ -65,6 +77,8 @@ class TileTimes:
 
         for storey, (t, sets) in enumerate(decode_times(observed_at)):
             times = StoreyTimes(limit_time(t), tuple((limit_time(t), bits) for t, bits in sets))
+            if is_unchanged and NO_SURFACE != times.observed_at < self._times[storey, tile]:
+                continue
             self._times[storey, tile], *numbers = list_numbers(times)
             self._get_older_rows()[storey, :, tile] = numbers
         self._encoded = b""

@@ -37,6 +37,8 @@ class BeaconKind(IntEnum):
     ANNOUNCEMENT = 2
     PLANNED = 3
     """`tilemesh node` flies the planned launch on this air."""
+    RESUMED_ANNOUNCEMENT = 4
+    """Its time continues from a tablet's records before a reboot, and lacks that outage."""
 
 
 class LaunchBeacon(NamedTuple):

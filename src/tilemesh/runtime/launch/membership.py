@@ -115,7 +115,8 @@ class Membership:
             if beacon.kind is BeaconKind.PLANNED:
                 self._follows_hosts = True
             self.has_peers, self._reply_at = True, math.inf  # Another member has replied.
-            self._join_launch(beacon.launch, beacon.mission_s)
+            lacks_outage = beacon.kind is BeaconKind.RESUMED_ANNOUNCEMENT
+            self._join_launch(beacon.launch, beacon.mission_s, lacks_outage)
         else:
             # The sender may be a lone tablet that would join. Only once, or two swarms would echo.
             if self.state is State.MEMBER and beacon.launch not in self._foreign_launches:
@@ -157,6 +158,8 @@ class Membership:
             return LaunchBeacon(self._node_id, BeaconKind.FIRST_REQUEST, PLANNED_LAUNCH, 0.0)
         if is_member:
             kind, mission_s = BeaconKind.ANNOUNCEMENT, self.get_time()
+            if self._outage_at_s is not None:
+                kind = BeaconKind.RESUMED_ANNOUNCEMENT
         else:
             kind, mission_s = BeaconKind.REQUEST, self._get_min_time()
         return LaunchBeacon(self._node_id, kind, self.launch, mission_s)
@@ -202,9 +205,7 @@ class Membership:
             if self._command is None and self._may_launch:
                 self._start_launch(0, self._clock.driver_s)
         elif self._command == "resume" or mission_s < self._scheduled_s:
-            self._join_launch(launch, mission_s)
-            if self._record.measure_age() is None:
-                self.has_unmeasured_outage, self._outage_at_s = True, self._record.mission_s
+            self._join_launch(launch, mission_s, self._record.measure_age() is None)
         else:
             self._refuse_records(launch)
 
@@ -228,19 +229,18 @@ class Membership:
         self._join_launch(Launch(1 + secrets.randbelow(2**63 - 1), number), mission_s)
         self.has_launched, self.has_peers = True, False
 
-    def _join_launch(self, launch: Launch, mission_s: float) -> None:
+    def _join_launch(self, launch: Launch, mission_s: float, lacks_outage: bool = False) -> None:
         offset_s, is_same = mission_s - self._clock.elapsed_s, launch == self.launch
         if is_same and self.state is State.MEMBER:
             if offset_s > self._offset_s + _MAX_SKEW_S:
                 self._schedule_reply()
+            if offset_s > self._offset_s + _MAX_AGE_ERROR_S and not lacks_outage:
+                self._outage_at_s = None  # The sender has measured it.
             self._offset_s = max(self._offset_s, offset_s)
             return
         if is_same:
             offset_s = max(offset_s, self._record.mission_s)
-            lost_s = self.get_time() - self._clock.elapsed_s - offset_s
-            self.has_unmeasured_outage = self._record.is_estimated and lost_s > _MAX_AGE_ERROR_S
-        else:
-            self._outage_at_s = None
+        self._record_outage(is_same, offset_s, lacks_outage)
         has_files = launch == (self.launch or PLANNED_LAUNCH)
         if has_files and self.state is State.ALONE and abs(self._offset_s - offset_s) < _MAX_SKEW_S:
             offset_s = max(offset_s, self._offset_s)
@@ -248,6 +248,18 @@ class Membership:
             self.boot_count += 1
         self.state, self.launch, self._offset_s = State.MEMBER, launch, offset_s
         self.has_launched, self._beacon_at = False, 0.0
+
+    def _record_outage(self, has_records: bool, offset_s: float, lacks_outage: bool) -> None:
+        """Call this before the node takes `offset_s`. Its own time is valid if it `has_records`."""
+        record, is_set_back = self._record, False
+        if has_records:
+            is_set_back = self.get_time() - self._clock.elapsed_s - offset_s > _MAX_AGE_ERROR_S
+        if lacks_outage and (is_set_back or not has_records or record.measure_age() is None):
+            self.has_unmeasured_outage = True
+            self._outage_at_s = record.mission_s if has_records else offset_s
+        else:
+            self.has_unmeasured_outage = is_set_back and record.is_estimated
+            self._outage_at_s = self._outage_at_s if has_records else None
 
     def _schedule_reply(self) -> None:
         reply_at = self._clock.timer_s + random.uniform(0, _MAX_REPLY_DELAY_S)
