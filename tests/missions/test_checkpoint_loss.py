@@ -12,6 +12,7 @@ from testbed.missions.incidents import (
     SORTIE_OVERRIDES,
     create_recovering_options,
     flip_bit,
+    keep_destroyed_logs,
     list_acknowledgement_times,
     list_sorties,
     patch_landings,
@@ -19,6 +20,7 @@ from testbed.missions.incidents import (
     simulate_incident,
 )
 from testbed.viewer.clients import create_client
+from tilemesh.cli.recover import _describe_loss, _read_acknowledgements
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
@@ -226,6 +228,29 @@ def test_deltas_are_offered_again_after_a_recovery(tmp_path, loss_s):
         simulate_incident(tmp_path, *overrides, options=options, **keys)
     assert any(get_epoch(row.version) % 32 for row in replay_run(tmp_path).applied)
     assert list_lacking_deltas(tmp_path) == []
+
+
+def test_audit_accepts_deltas_that_only_the_next_sortie_restores(tmp_path):
+    """The recovery comes after the closing time."""
+    faults = [{"at_s": 140, "kind": "destroy", "target": "replicas", "count": 3}]
+    keys, options = (
+        KEYS | {"duration_s": 1040, "faults": faults},
+        create_recovering_options(tmp_path),
+    )
+    overrides = *SORTIE_OVERRIDES, "swarm.radio_time_s=220"
+    with patch_landings(None), keep_destroyed_logs():
+        simulate_incident(tmp_path, *overrides, options=options, **keys)
+    assert any(row.version >= 32_000_000 > row.base_version for row in replay_run(tmp_path).applied)
+    assert audit_run(tmp_path).violations == []
+
+
+def test_recover_counts_only_the_deltas_that_are_at_risk(directory):
+    """No replica's disk is left, but the tablet has archived both sorties."""
+    plan = directory.read_current_plan()
+    shard, records = max(_read_acknowledgements(directory, plan).items(), key=lambda i: len(i[1]))
+    assert all(record["t"] > 1000 for record in records)
+    assert "has 0 such" in _describe_loss(directory, plan, shard, {0: "tablet"}, records)
+    assert "has 0 such" not in _describe_loss(directory, plan, shard, {}, records)
 
 
 def list_merged_views(directory):
