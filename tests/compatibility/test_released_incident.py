@@ -130,6 +130,14 @@ def test_further_sortie_reads_the_landed_disks_if_the_archives_are_damaged(site_
     assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
 
 
+def test_damaged_schema_on_a_landed_disk_does_not_stop_a_further_sortie(site_directory):
+    path = site_directory / "nodes/replica-007/node.sqlite"
+    path.write_bytes(path.read_bytes().replace(b"CREATE TABLE", b"CREATE T\xc1BLE", 1))
+    result, plan = prepare_sortie(site_directory)
+    assert result.exit_code == 0, result.output
+    assert list_manifest_deltas(plan) == list_replayed_deltas(site_directory)
+
+
 @pytest.mark.parametrize("expected", ["is damaged", "lacks the ends of the logs"])
 def test_further_sortie_asks_before_it_omits_deltas(site_directory, expected):
     other = shutil.copytree(site_directory, site_directory.with_name("other"))

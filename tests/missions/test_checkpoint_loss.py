@@ -156,6 +156,8 @@ def test_shortened_archive_of_the_only_tablet_is_named(directory, frame_count):
     path.write_bytes(b"\xd7\x1e".join(path.read_bytes().split(b"\xd7\x1e")[: frame_count + 1]))
     _, (gap,) = rebuild_tiles(directory)
     assert "its archive of sortie 1 lacks the ends of the logs" in gap
+    (mismatch,) = describe_damaged_history(directory, directory.read_current_plan())
+    assert "tablet has a damaged archive of sortie 1" in mismatch
 
 
 def test_new_tablet_names_the_sortie_whose_logs_it_lacks(tmp_path):

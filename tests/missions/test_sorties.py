@@ -2,7 +2,9 @@
 
 import math
 import shutil
+from contextlib import nullcontext
 from operator import attrgetter
+from unittest import mock
 
 import msgspec
 import pytest
@@ -152,9 +154,11 @@ def test_a_wiped_tablet_copies_the_earlier_sorties_and_outlives_the_others(tmp_p
     assert (audit.violations, audit.acknowledged_lost, audit.archive_count) == ([], 0, 3)
 
 
-def test_sortie_from_an_entrance_without_a_tablet_starts_from_the_whole_map(tmp_path):
+def test_replicas_fetch_the_states_that_were_not_loaded(tmp_path):
+    """No tablet is at their entrance, and none of its states fits on their flash."""
     keys = {"duration_s": 7300, "sorties": KEYS["sorties"][:1]}
-    directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    with mock.patch("tilemesh.runtime.sortie_preparation._MAX_FLASH_FRACTION", 0):
+        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
     assert audit_run(tmp_path).violations == []
     rows = [row for row in replay_run(tmp_path).applied if get_epoch(row.version)]
     assert all(get_epoch(row.base_version) for row in rows)
@@ -253,14 +257,16 @@ def test_real_processes_continue_after_the_loss_of_a_tablet(tmp_path):
     assert sum(t > START_TIMES_S[0] for t in list_acknowledgement_times(directory)) > 10
 
 
-@pytest.mark.parametrize(
-    "tablets", [KEYS["tablets"], []], ids=["tablet at the entrance", "no tablet there"]
-)
-def test_scouts_correct_a_placement_error_before_they_write(tmp_path, tablets):
+@pytest.mark.parametrize("is_blank", [False, True], ids=["checkpoint", "blank checkpoint"])
+def test_scouts_correct_a_placement_error_before_they_write(tmp_path, is_blank):
+    """The checkpoint is blank if the tablet at the entrance has missed the first sortie."""
     sortie = {**list_sorties([7200], [1])[0], "placement_error_m": 0.5, "placement_error_deg": 5}
+    tablets = [{"entrance": 1, "start_s": 3600 * is_blank}]
     keys = {"duration_s": 7260, "tablets": tablets, "sorties": [sortie]}
-    directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, *FULL_SENSOR, **keys)
+    with patch_landings(None) if is_blank else nullcontext():
+        directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, *FULL_SENSOR, **keys)
     plan = directory.read_plan().list_sorties()[1]
+    assert any(tile.snapshot for tile in read_checkpoint(directory, plan).values()) != is_blank
     for name in plan.list_names(plan.scout_ids):
         records = [r for r in directory.read_telemetry(name) if r.status.get("pose")]
         unverified_s = max(r.t for r in records if not r.status["pose"]["shift_count"])

@@ -93,6 +93,23 @@ No scout shed a sample. A hall of `field`'s size is unflown.
 
 The tablet receives every delta besides the views, which is the cost. What limits the latency is one segment of 1.5 kB per shard and round trip, about 10 entries a second. Larger segments are untried.
 
+## A version that was read can still vanish
+
+Readers see a withheld delta. If a collapse then takes its copies, no log has that version. Its scout submits the samples again, and the tablet's view is merged, but the audit cannot verify the read.
+
+`experiments/apply_after_spread.patch` lets a leader apply only what is spread or archived. `field-demo`, simulated, one run each, without and with it:
+
+| Case | Usable, s | Acknowledged | Refused |
+|---|---|---|---|
+| As packaged, for 90 s | 60, 60 | 1,517, 1,357 | 2, 15 |
+| One floor, for 90 s | 35, 40 | 888, 944 | 1, 25 |
+| One floor, the tablet out of range from 10 to 110 s, for 150 s | 120, 130 | 935, 689 | 0, 65 |
+
+No scout shed a sample in the last case. That is a smaller cost than I had expected. My first patch also held back a leader's first, empty entry, and then nothing was ever written.
+
+It is not a fix yet. Followers apply by the commit index and serve reads, so they need a second index from the leader, and a new leader must not apply what it inherits. A scout's tile also stays blocked while its delta waits, which is
+what `WITHHELD` was made to avoid, and a longer outage is untried. `test_version_that_was_read_survives_a_collapse` shows the fault as an expected failure.
+
 ## Two restarted members
 
 The same fault had a second form. Two restarted members waited 15 s for the third, and then elected one of themselves, although both

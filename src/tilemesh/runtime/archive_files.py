@@ -2,17 +2,19 @@
 
 import sqlite3
 from collections.abc import Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
 from tilemesh.nodes.tablet.sortie_start import format_numbers
+from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import DeltaId
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.records import TileCheckpoint
 from tilemesh.replication.checkpoint.store import CheckpointFile
 from tilemesh.replication.sharding.placement import plan_shards
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
 from tilemesh.runtime.disk import open_node_file
 from tilemesh.runtime.history_files import open_history
 from tilemesh.runtime.run_directory import RunDirectory
@@ -59,8 +61,12 @@ def describe_damaged_history(directory: RunDirectory, plan: MissionPlan) -> Iter
     for name in plan.list_names(plan.tablet_ids):
         with _report_failure(path := directory.get_database_path(name)):
             history = open_history(path, plan)
-            if plan.radio_time_s and history.is_archive_damaged(sortie):
-                shards = format_numbers(history.list_open_shards(sortie))
+            shards = format_numbers(history.list_open_shards(sortie)) if plan.radio_time_s else ""
+            size_bytes = history.open_archive(sortie).size_bytes
+            if shards and (
+                history.is_archive_damaged(sortie)
+                or size_bytes < _read_reported_size(directory, plan, name)
+            ):
                 yield f"{name} has a damaged archive of sortie {sortie}, in shards {shards}"
             if sortie and (tiles := history.open_checkpoint(sortie).list_damaged_tiles()):
                 numbers = format_numbers(tiles)
@@ -77,6 +83,15 @@ def collect_archives(sources: Iterable[RunDirectory], output: RunDirectory, name
                 other = open_history(source.get_database_path(name), plan)
                 history.open_archive(sortie).add_segments(other.open_archive(sortie).segments)
                 history.add_checkpoint(other)
+
+
+def _read_reported_size(directory: RunDirectory, plan: MissionPlan, name: str) -> int:
+    """Return the size that the tablet's archive had by the end of the radios; 0 if unknown."""
+    with suppress(*DATABASE_ERRORS), closing(directory.open_database(name)) as database:
+        status = TabletStore(database).read_status(plan.radio_end_s)
+        if status and status.archive and status.sortie_number == plan.sortie.number:
+            return status.archive.size_bytes
+    return 0
 
 
 def _read_archive(database_path: Path, plan: MissionPlan) -> Archive:

@@ -1,7 +1,6 @@
 """Moves a site's archives and checkpoints between the disks of nodes that are not running."""
 
 import logging
-import sqlite3
 from collections.abc import Iterable
 from contextlib import closing
 from functools import partial
@@ -14,6 +13,8 @@ from tilemesh.replication.archive.disk_import import import_replica_logs
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.registers.holder import read_stored_writes
 from tilemesh.replication.registers.writes import Namespace, Write, is_operator_state
+from tilemesh.replication.storage.failures import DATABASE_ERRORS
+from tilemesh.replication.storage.formats import LaterFormatError
 from tilemesh.replication.storage.owner import ForeignDataError, check_owner, create_owner
 from tilemesh.runtime.disk import open_node_file
 from tilemesh.runtime.run_directory import DATABASE_NAME, RunDirectory
@@ -45,12 +46,12 @@ def import_replica_disks(
     for node_id in replica_ids:
         if not (path := directory.get_database_path(name := plan.get_node_name(node_id))).exists():
             continue
-        history.add_checkpoint(open_history(path, plan))
         try:
+            history.add_checkpoint(open_history(path, plan))
             with closing(directory.open_database(name)) as database:
                 check_owner(database, create_owner(plan, node_id))
                 import_replica_logs(history.open_archive(sortie), database)
                 writes.update(read_stored_writes(database))
-        except (sqlite3.DatabaseError, ForeignDataError) as error:
+        except (*DATABASE_ERRORS, ForeignDataError, LaterFormatError) as error:
             _logger.warning("Cannot read the disk of %s: %s", name, error)
     return {w for w in writes if is_operator_state(w.key) or w.key[0] == Namespace.PERSON_NUMBER}

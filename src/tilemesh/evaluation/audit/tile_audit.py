@@ -238,7 +238,7 @@ class TileAudit:
         applied = self._replay.applied[: self._version]
         return {str(submit.delta_id) for submit in applied if isinstance(submit, Restored)}
 
-    def _check_ack(self, ack: AckEvent, is_restored_later: bool) -> Iterator[Violation]:
+    def _check_ack(self, ack: AckEvent, is_restored_later: bool = False) -> Iterator[Violation]:
         submit, version = self._submits.get(ack.delta), self._applied_versions.get(ack.delta)
         is_restored = ack.delta in self._restored_ids
         if submit is None:
