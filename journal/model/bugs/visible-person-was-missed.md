@@ -25,4 +25,4 @@ The same flight searched 7,319 cells instead of 8,504. Of 200 solid people among
 The small world of `tests/nodes/test_people.py` now has all four figures listed, instead of three, and those tests require that.
 
 **A second test** of this fix found two twins. With an image of 8 x 8, 9 of 60 people were missed on searched floor, since a pixel's area was taken after the resampling: it now counts at its real size.
-And floor under a driver's detection of confidence 0.3 was searched: every box now keeps floor unsearched, as a warm pixel does. Both have tests in the same file, which failed before.
+And floor under a driver's detection of confidence 0.3 was searched: every box now keeps floor unsearched, as a warm pixel does. Both have tests in the same file, which failed before. 17% of that floor was still searched by frames that had passed the person, so a track now keeps 1.5 m unsearched.

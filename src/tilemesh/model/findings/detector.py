@@ -42,6 +42,8 @@ _PICTURE_RADIUS_M: Final = 1.1
 _MAX_SEARCH_PIXEL_M2: Final = 0.1
 """A third of a body fills over two such pixels."""
 _WARM_RADIUS_M: Final = 0.9
+_BODY_RADIUS_M: Final = 1.5
+"""Around a track, which may have left the view: half a body, and a cell."""
 _GAP_PIXELS: Final = 3
 """A row of this many pixels without a reading may hide a body."""
 _GAP_WINDOW_PIXELS: Final = 5, 7
@@ -133,12 +135,14 @@ class PersonDetector:
         has_point = np.isfinite(geometry.points[..., 0])
         is_gap = ndimage.minimum_filter1d(~has_reading, _GAP_PIXELS)
         is_doubtful = ndimage.maximum_filter(is_gap | (is_suspect & ~has_point), _GAP_WINDOW_PIXELS)
-        sources = [entry.track.position for entry in self._entries]
+        sources = [(entry.track.position, _BODY_RADIUS_M) for entry in self._entries]
         points = geometry.points[is_suspect & has_point]
-        sources += points[:: 1 + len(points) // _MAX_WARM_POINT_COUNT].tolist()
+        sources += (
+            (p, _WARM_RADIUS_M) for p in points[:: 1 + len(points) // _MAX_WARM_POINT_COUNT]
+        )
         self._charge_operations(_DISTANCE_OPERATIONS * len(sources))
-        for source in sources:
-            is_doubtful |= np.square(geometry.points - source).sum(axis=2) < _WARM_RADIUS_M**2
+        for source, radius_m in sources:
+            is_doubtful |= np.square(geometry.points - source).sum(axis=2) < radius_m**2
         return np.asarray(is_doubtful | is_suspect)
 
     def _select_track(self, now: float, position: Vector, is_hot: bool = False) -> Track:
