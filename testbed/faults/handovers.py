@@ -8,6 +8,7 @@ it. Shards lose all their members and are recovered, and no replica's disk may c
 The other tablet is spared, so the last map must have every acknowledged delta once.
 
 Every fourth seed has only one tablet. It keeps its archives, and only its checkpoints are damaged.
+Its scouts write to every tile in every sortie, so that each record matters.
 """
 
 import math
@@ -75,7 +76,7 @@ def find_violations(seed, output_directory):
     keys, faulty_name, pattern = draw_keys(generator), "tablet-1", "node.[ac]*"
     if seed % 4 == 3:
         faults = [fault for fault in keys["faults"] if fault["target"] != "tablet"]
-        keys |= {"tablets": [], "faults": faults}
+        keys |= {"tablets": [], "faults": faults, "merge": {"send_redundant": True}}
         faulty_name, pattern = "tablet", "node.checkpoint-*"
     options, prepare_disks = create_recovering_options(output_directory), sorties._prepare_disks
 
