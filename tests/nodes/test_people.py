@@ -163,7 +163,6 @@ def test_people_after_a_recovery_get_no_number_that_only_lost_holders_knew():
     assert lost.get_numbers()[0] + 1000 < moved.get_numbers()[4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a receipt awaits no holder")
 def test_person_whom_only_a_replica_has_seen_outlasts_a_wipe_after_the_receipt(start_swarm):
     swarm, report = start_swarm("swarm.navigation=explore"), create_report(-9, -9)
     swarm.run_for(20)

@@ -202,7 +202,10 @@ class Tablet(MeshNode):
                     self._checkpoint.handle_message(now, source, message)
             case PersonAlert():
                 self._people.add_reports(now, message.reports)
-                self._receipts[source], self._status_s = AlertReceipt(message.next_serial), now
+                self._status_s = now
+                is_replica = source in self._context.plan.replica_ids  # It writes to no log.
+                if not (is_replica and self._people.awaits_holders(now, message.reports)):
+                    self._receipts[source] = AlertReceipt(message.next_serial)
             case TaskStatus():
                 self._regions.handle_status(now, source, message)
             case PositionBatch():
