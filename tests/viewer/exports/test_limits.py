@@ -7,6 +7,7 @@ from unittest.mock import Mock
 import numpy as np
 import pytest
 import trimesh
+from anyio.from_thread import start_blocking_portal
 
 from testbed.browser import wait_until
 from testbed.viewer.clients import MARKER, create_client
@@ -46,7 +47,8 @@ def test_waiting_exports_block_no_other_request(run_directory, monkeypatch):
     may_finish = threading.Event()
     monkeypatch.setattr(downloads, "write_export", write_slowly)
     client = create_client(run_directory)
-    with ThreadPoolExecutor(60) as pool:
+    # With a portal, the client runs all requests on one event loop, as the server does.
+    with start_blocking_portal() as client.portal, ThreadPoolExecutor(60) as pool:
         try:
             futures = [pool.submit(client.get, f"/api/exports/map.pdf?at_s={t}") for t in range(60)]
             wait_until(lambda: sum(future.done() for future in futures) >= 52)
