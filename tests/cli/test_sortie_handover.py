@@ -119,6 +119,46 @@ def test_tablets_keep_their_addresses(bench, tmp_path, drone_count, host_count):
     assert (tablets, set(drones)) == (expected_tablets, set(expected_drones))
 
 
+def test_addresses_that_a_small_sortie_leaves_unused_serve_the_next(bench, tmp_path):
+    (tmp_path / "hosts.txt").write_text("\n".join(f"127.0.1.{1 + n}" for n in range(6)))
+    age_launch_record(bench.directory, "tablet", OFF_S)
+    prepare_sortie(bench, "--hosts", tmp_path / "hosts.txt")
+    age_launch_record(bench.directory, "tablet", OFF_S)
+    options = "--output", tmp_path / "second", "--number", 2, "--no-map", "--drones", 6
+    assert run_sortie_command(bench.directory.path, *options, "--yes").exit_code == 0
+    assert read_hosts(bench.directory)[1] == [f"127.0.1.{1 + n}" for n in range(6)]
+
+
+def test_tablet_that_missed_an_estimated_sortie_skips_no_later_flight(bench, tmp_path):
+    age_launch_record(bench.directory, "tablet", OFF_S, has_rebooted=True)
+    prepare_sortie(bench, "--off-for", OFF_S)
+    start_tablet(bench, bench.directory, "tablet")
+    bench.stop_nodes()
+    age_launch_record(bench.directory, "tablet", OFF_S)
+    age_launch_record(bench.other, "tablet-1", 3 * OFF_S)
+    bench.drones = RunDirectory(tmp_path / "second")
+    prepare_sortie(bench, "--number", 2)
+    assert adopt_sortie(bench).exit_code == 0
+    start_tablet(bench, bench.directory, "tablet")
+    start_tablet(bench, bench.other, "tablet-1")
+    launch_s = bench.drones.read_current_plan().sortie.launch_s
+    assert read_status(bench.directory, "tablet").t < launch_s
+
+
+def test_region_without_a_tile_is_refused(bench):
+    age_launch_record(bench.directory, "tablet", OFF_S)
+    with pytest.raises(ScenarioError, match="region"):
+        prepare_sortie(bench, "--region", 500, 500, 0, 510, 510, 3)
+    assert bench.directory.read_current_plan().sortie.number == 0
+
+
+def test_unused_launch_disks_cause_no_warning(bench, caplog):
+    age_launch_record(bench.directory, "tablet", OFF_S)
+    caplog.clear()
+    prepare_sortie(bench)
+    assert "Cannot read the disk" not in caplog.text
+
+
 def test_off_for_applies_after_a_resume(bench):
     age_launch_record(bench.directory, "tablet", OFF_S, has_rebooted=True)
     for _ in range(2):

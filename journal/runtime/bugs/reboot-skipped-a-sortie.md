@@ -8,7 +8,9 @@
 
 **Fix.** A record keeps the time at which an unmeasured outage began, and `--off-for` counts from there. If either tablet's time is an estimate, `--from` stores as its bound only what a node has reached, and a tablet that starts alone does so no later than the launch. One that so loses time reports the earlier ages as unknown. `--gather` raises an estimate to the gathered directories' times.
 
-**Cost.** Two fields in `launches/NAME.json` and `host_time.json`.
+The plan says that a sortie's time is an estimate. A first version kept that only in the records, until the next start, so a tablet that had missed the sortie still moved the following one.
+
+**Cost.** One field in the plan, and two in `launches/NAME.json` and `host_time.json`.
 
 **Test.** `tests/cli/test_sortie_handover.py`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** All nodes were assigned to hosts anew.
 
-**Fix.** The tablets keep their hosts, and each host keeps its index. The command prints every node's address and host.
+**Fix.** The tablets keep their hosts. The command prints every node's address and host. A first version took as the default only the hosts that the last sortie had used, so a small sortie dropped addresses; an independent test found that.
 
 **Cost.** `--hosts` no longer moves a tablet.
 

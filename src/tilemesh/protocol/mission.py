@@ -110,6 +110,8 @@ class Sortie(msgspec.Struct, frozen=True):
     """Of the earlier sorties that have logs."""
     manifest: bytes = b""
     """What its checkpoint includes; see `replication.checkpoint.manifest`."""
+    is_time_estimated: bool = False
+    """Its tablet could not measure an outage, so those that lack this plan have another time."""
 
     @property
     def launch_s(self) -> float:

@@ -16,6 +16,7 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
+from itertools import cycle, islice
 from pathlib import Path
 from typing import Final
 
@@ -161,6 +162,10 @@ class SiteDirectory:
             model_hash=earlier.model_hash,
             launch_id=earlier.launch_id,
         )
+        if not plan.mark_region_tiles().any():
+            raise ScenarioError("--region overlaps no tile of the map; give it in site coordinates")
+        sortie = replace(plan.sortie, is_time_estimated=self._clock.is_estimated)
+        plan = replace(plan, sortie=sortie)
         config = self._assign_hosts(world, plan, hosts)
         if plan.sortie.has_logs and earlier.node_hosts:
             plan = replace(plan, node_hosts=config.node_hosts)
@@ -184,9 +189,11 @@ class SiteDirectory:
         Measured times agree, so a tablet that has run past their launch is only late.
         """
         launch_s = self._list_matching_plans(source)[-1].sortie.launch_s
-        is_new = len(source.read_plan().list_sorties()) > self.sortie_count
-        is_estimated = is_new and self._open_clock(source).has_estimated_records
-        return max(0.0, self._clock.recorded_s - launch_s) if is_estimated else 0.0
+        return max(0.0, self._clock.recorded_s - launch_s) if self._lacks_estimate(source) else 0.0
+
+    def _lacks_estimate(self, source: RunDirectory) -> bool:
+        new_plans = source.read_plan().list_sorties()[self.sortie_count :]
+        return any(plan.sortie.is_time_estimated for plan in new_plans)
 
     def adopt_sorties(self, source: RunDirectory) -> None:
         """Take the sorties of `source` that this directory lacks."""
@@ -196,7 +203,7 @@ class SiteDirectory:
         with self._lock_tablets(), _open_interrupt_guard() as ignore_interrupts:
             with self._open_staging() as staging:
                 self._stage_sorties(source, staging)
-                stored_s = self._stage_adopted_time(self._open_clock(source), staging)
+                stored_s = self._stage_adopted_time(source, staging)
                 sync_tree(staging.path)
                 ignore_interrupts()
                 commit_update(self.directory.path)
@@ -236,20 +243,22 @@ class SiteDirectory:
     def _assign_hosts(
         self, world: World, plan: MissionPlan, hosts: Sequence[Host] | None
     ) -> NodeConfig:
-        """The tablets keep their hosts, and every host its index."""
+        """The tablets keep their hosts. One that ran only a tablet gets no drone."""
         config, earlier = self._config, self.plan
-        all_hosts = tuple(dict.fromkeys((*config.hosts, *(hosts or ()))))
-        tablet_hosts = [config.node_hosts[n] for n in earlier.tablet_ids]
-        earlier_hosts = {config.node_hosts[n] for n in earlier.drone_ids}
-        indices = list(map(all_hosts.index, hosts)) if hosts else sorted(earlier_hosts)
-        indices = [i for i in indices if i in earlier_hosts or i not in tablet_hosts] or indices
+        first, *further = (config.hosts[config.node_hosts[n]] for n in earlier.tablet_ids)
+        used_hosts = {config.hosts[config.node_hosts[n]] for n in earlier.drone_ids}
+        hosts = hosts or config.hosts
+        drone_hosts = [h for h in hosts if h in used_hosts or h not in (first, *further)] or hosts
         if not plan.sortie.has_logs:
-            joined_hosts = (indices[index % len(indices)] for index in range(plan.drone_count))
+            all_hosts = tuple(dict.fromkeys((*config.hosts, *hosts)))
+            joined_hosts = islice(cycle(map(all_hosts.index, drone_hosts)), plan.drone_count)
             return replace(config, hosts=all_hosts, node_hosts=(*config.node_hosts, *joined_hosts))
+        all_hosts = tuple(dict.fromkeys((first, *hosts, *further)))
+        indices = list(map(all_hosts.index, drone_hosts))
         if len(indices) < plan.drone_count:
             assignment = assign_hosts(plan, len(indices))
             indices = [indices[assignment[node_id]] for node_id in plan.drone_ids]
-        node_hosts = tablet_hosts[0], *indices[: plan.drone_count], *tablet_hosts[1:]
+        node_hosts = 0, *indices[: plan.drone_count], *map(all_hosts.index, further)
         checksum_m = compute_flight_checksum(world)
         return replace(config, hosts=all_hosts, node_hosts=node_hosts, flight_checksum_m=checksum_m)
 
@@ -309,8 +318,7 @@ class SiteDirectory:
         """A drone on the hardware API keeps its disk only if it has a record of the launch."""
         files, now = next(iter(self._tablet_files.values())), self.read_time()
         assert files.record is not None
-        is_estimated = self._clock.is_estimated
-        record = LaunchRecord(files.record.launch, now, has_peers=True, is_estimated=is_estimated)
+        record = LaunchRecord(files.record.launch, now, has_peers=True)
         if self._is_simulated:
             self._clock.write_time(output, now)
         for node_id, name in zip(drone_ids, plan.list_names(drone_ids), strict=True):
@@ -336,13 +344,14 @@ class SiteDirectory:
             history = open_history(self._get_tablet_path(node_id), plan)
             history.add_history(open_carried_history(source, plan))
 
-    def _stage_adopted_time(self, source: SiteClock, staging: RunDirectory) -> float:
+    def _stage_adopted_time(self, source: RunDirectory, staging: RunDirectory) -> float:
         """Return the stored lower bound. It is this tablet's time only if both were measured."""
         clock = self._clock
         if not (self._tablet_files or clock.is_measured):
             return 0.0
-        is_estimated = clock.is_estimated or source.has_estimated_records
-        stored_s = max(source.recorded_s, clock.recorded_s if is_estimated else clock.read_time())
+        is_estimated = clock.is_estimated or self._lacks_estimate(source)
+        own_s = clock.recorded_s if is_estimated else clock.read_time()
+        stored_s = max(own_s, self._open_clock(source).recorded_s)
         clock.write_time(staging, stored_s, is_estimated=is_estimated)
         return stored_s
 

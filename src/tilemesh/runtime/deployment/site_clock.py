@@ -39,8 +39,7 @@ class SiteClock:
             (r.outage_at_s for r in self._measured_records if r.outage_at_s is not None),
             default=None,
         )
-        self.has_estimated_records = any(record.is_estimated for record in records)
-        """Of a sortie's directory: the time at which it was prepared was not measured."""
+        self._has_estimated_records = any(record.is_estimated for record in records)
 
     def _read_records(self, node_ids: Iterable[int]) -> dict[int, LaunchRecord]:
         records = {n: LaunchFiles(self._directory, self._plan, n).record for n in node_ids}
@@ -54,7 +53,7 @@ class SiteClock:
     def is_estimated(self) -> bool:
         """Whether a tablet that has not restarted may have another time."""
         has_outage = not self.is_measured or self._outage_at_s is not None
-        return has_outage or self.has_estimated_records
+        return has_outage or self._has_estimated_records
 
     def add_lower_bound(self, mission_s: float) -> None:
         """`mission_s` is a time that a node of another directory has reached."""
