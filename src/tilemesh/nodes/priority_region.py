@@ -149,7 +149,10 @@ class RegionDispatcher:
         )
         for is_marked in (True, False):  # The operator's tasks can take the scouts of the others.
             tasks = [task for task in self._tasks.values() if task.region.is_marked == is_marked]
+            taken_ids = {task.scout for task in self._tasks.values() if task.region.is_marked}
             for task in tasks:
+                if task.scout in taken_ids and not is_marked:
+                    task.scout = None  # Its message would replace the other in the queue.
                 if task.scout in scouts and scouts[task.scout].is_observing:
                     task.progress_s = now
             for task in sorted(tasks, key=lambda task: self._release_scout(now, task)):

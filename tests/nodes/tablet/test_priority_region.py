@@ -45,6 +45,16 @@ def test_task_passes_on_from_a_scout_that_declines_or_is_silent():
     assert len({first, second, third}) == 3
 
 
+def test_scout_that_gets_the_operators_task_is_no_longer_sent_its_earlier_one():
+    tablet = Tablet()
+    tablet.regions.add_tasks(0, [0])
+    (scout,) = tablet.poll_tasks(0)
+    tablet.regions.mark_region(1, [0])
+    tasks = tablet.poll_tasks(1)
+    assert tasks[scout].is_marked
+    assert len(tasks) == 2
+
+
 def test_large_region_leaves_half_of_the_scouts_to_the_rest_of_the_map():
     tablet = Tablet()
     tablet.regions.mark_region(0, range(128))
