@@ -30,6 +30,17 @@ def keep_hosts_in_lockstep():
         yield
 
 
+def measure_run_time(directory):
+    """Return the seconds of sensor frames that the slowest scout has handled.
+
+    Unlike the mission time, it omits what a slow host or driver has skipped.
+    """
+    plan = directory.read_plan()
+    boots = map(directory.read_final_telemetry, plan.list_names(plan.scout_ids))
+    frame_count = min(sum(record.counters.sensor_frames for record in records) for records in boots)
+    return frame_count / directory.read_scenario().sensor.rate_hz
+
+
 def wait_for_boots(directory, names, processes=()):
     """Wait until the drivers of `names` have booted. Fail if one of the `Popen` objects ends."""
 

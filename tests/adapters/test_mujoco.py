@@ -129,8 +129,12 @@ def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path)
     def has_landed():
         progress = request_page("api/flight-order")
         is_confirmed = progress["confirmed_count"] == progress["drone_count"]
-        is_on_ground = all(heights_m[-1] < 0.3 for _, heights_m in list_scout_distances())
-        return is_confirmed and not progress["flying_count"] and is_on_ground
+        paths = map(directory.get_pose_log_path, plan.list_names(plan.drone_ids))
+        poses = (measure_distances(plan, path) for path in paths)
+        is_home = all(
+            distances_m[-1] < 3 and heights_m[-1] < 0.3 for distances_m, heights_m in poses
+        )
+        return is_confirmed and not progress["flying_count"] and is_home
 
     directory = RunDirectory(tmp_path / "run")
     with start_swarm(directory, tiny_path, f"duration_s={2 * TIMEOUT_S}") as process:

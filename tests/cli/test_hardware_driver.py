@@ -23,6 +23,7 @@ from testbed.runtime.fakes import create_hosts, wait_until
 from testbed.runtime.planned_time import (
     MANUAL_START_S,
     launch_mission,
+    measure_run_time,
     skip_to_time,
     wait_for_boots,
 )
@@ -129,6 +130,7 @@ def test_example_driver_joins_field_demo(tmp_path):
         wait_until(lambda: has_event(directory, "scout-009", "ack"))
         wait_until(lambda: has_event(directory, "tablet", "read"))
         wait_until(lambda: measure_extent(directory, "scout-009") > 3)
+        assert measure_run_time(directory) < 50
     check_saved_deltas(tmp_path, "scout-009")
     assert np.ptp(read_trajectory(tmp_path / "run", "scout-009")[:, 1:4], axis=0).max() > 3
     with pytest.raises(ScenarioError, match="replica-001 to scout-024"):
@@ -144,19 +146,24 @@ def test_released_driver_joins_through_udp_radio(tmp_path, tiny_path, overrides)
         wait_until(lambda: has_event(directory, "scout-005", "ack"))
         wait_until(lambda: has_event(directory, "tablet", "read"))
         wait_until(lambda: read_applied_index(directory, "replica-002") > 5)
+        assert measure_run_time(directory) < 40
     check_saved_deltas(tmp_path, "scout-005")
     assert read_applied_index(RunDirectory(tmp_path / "run"), "replica-002") > 5
 
 
 class QueueRadio:
-    """A radio that only sends and receives frames, and loses every fifth."""
+    """A radio that only sends and receives frames, and loses every fifth.
 
-    def __init__(self, node_id, queues, start_s):
+    Its time follows the wall clock from `start_s`, but waits for the slowest node.
+    """
+
+    def __init__(self, node_id, queues, start_s, max_times_s):
         self.node_id, self._queues, self._start_s = node_id, queues, start_s
+        self._max_times_s = max_times_s
         self._random = np.random.default_rng(node_id)
 
     def get_time(self):
-        return time.monotonic() - self._start_s.value
+        return min(time.monotonic() - self._start_s.value, *self._max_times_s)
 
     def send_frame(self, transmission, position):
         recipients, frame, *_ = transmission
@@ -168,6 +175,7 @@ class QueueRadio:
         return SendResult.SENT
 
     def receive_frame(self, timeout_s):
+        self._max_times_s[self.node_id] = max(0.0, self.get_time()) + 0.05
         with suppress(Empty):
             return ReceivedFrame(self._queues[self.node_id].get(timeout=timeout_s), 10.0)
         return None
@@ -187,13 +195,16 @@ class BenchTablet(BenchDrone):
 def test_released_drivers_fly_a_mission_on_radios_without_a_transceiver(tmp_path, tiny_path):
     def fly_node(node_id):
         driver = (BenchDrone if node_id else BenchTablet)(
-            world, QueueRadio(node_id, queues, start_s)
+            world, QueueRadio(node_id, queues, start_s, max_times_s)
         )
-        run_node(directory.path, directory.read_plan().get_node_name(node_id), driver)
+        try:
+            run_node(directory.path, directory.read_plan().get_node_name(node_id), driver)
+        finally:
+            max_times_s[node_id] = math.inf
 
     world, directory = plan_mission(tmp_path, tiny_path, []), RunDirectory(tmp_path / "plan")
     context = multiprocessing.get_context("fork")
-    start_s = context.RawValue("d", math.inf)
+    start_s, max_times_s = context.RawValue("d", math.inf), context.RawArray("d", 6)
     queues = [context.Queue() for _ in range(6)]
     processes = [context.Process(target=fly_node, args=(node_id,)) for node_id in range(6)]
     for process in processes:

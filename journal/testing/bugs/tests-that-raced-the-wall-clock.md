@@ -19,6 +19,10 @@ while a process's start and MuJoCo's physics follow the processor.
 | `node --devices` | No stall of 8 s | Only the timeout that a test waits for is short |
 | Browsers and HTTP clients | Answers within httpx's default of 5 s, and states within 30 to 120 s | One timeout of 600 s, which only ends a test that hangs |
 
+A second reader found that the waits had dropped the missions' implicit deadlines. The drivers' and the hosts' tests now keep their 40, 50 and 90 s with the drain, counted in the sensor frames
+that the slowest scout has handled, which omits skipped time. The clock of the radios without a transceiver waits for the slowest node. The site example still flies for 40 s of wall time.
+Hosts that skip time stay covered by the tests of paused hosts, of wrong clocks and of host faults, and by each driver's test at its end.
+
 To score an interrupted flight, `tilemesh mujoco` now writes `run.json` after Ctrl-C, as `tilemesh run` does.
 
 A first version waited for every node's telemetry before the launch, and hung: a host's nodes write none before second 0, and drivers without such a host exchange no frame while their clocks stand.

@@ -13,6 +13,7 @@ from testbed.runtime.fakes import create_hosts, wait_until
 from testbed.runtime.planned_time import (
     MANUAL_START_S,
     launch_mission,
+    measure_run_time,
     skip_to_time,
     wait_for_hosts,
 )
@@ -102,6 +103,7 @@ def test_promises_hold_while_hosts_are_killed_and_paused(tmp_path):
             for name in host_names[index]:
                 end_s = read_restart_time(name) if kind == "crash" else resume_s
                 faults.append({"kind": kind, "nodes": [name], "at_s": at_s, "end_s": end_s})
+        assert measure_run_time(directory) < 90
         skip_to_time(directory, DURATION_S - 10)
         for process in hosts:
             process.communicate()
