@@ -97,6 +97,10 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
         run_sortie_command(
             bench.directory, *options, "--number", 1, "--region", 0, 0, 0, 5, 5, "inf"
         )
+    with pytest.raises(ScenarioError, match="region is outside the box"):
+        run_sortie_command(
+            bench.directory, *options, "--number", 1, "--region", *[90] * 3, *[95] * 3
+        )
     assert read_views(bench.directory) == first_views
     assert "replica-005: UDP" in run_sortie_command(bench.directory, *options, "--number", 1)
     with pytest.raises(ScenarioError, match=r"next sortie of .* is 1"):

@@ -226,7 +226,8 @@ def test_tak_gets_people_and_confirmed_voids(run_directory):
     for finding, state in (first, "confirmed"), (second, "rejected"), (void, "confirmed"):
         decide(client, finding, state)
     with serve_finished_run(run_directory) as url:
-        items = {item.callsign.split(",")[0]: item for item in TabletReader(url).read_items()[0]}
+        shown = filter(None, TabletReader(url).read_items().values())
+        items = {item.callsign.split(",")[0]: item for item in shown}
     labels = first["label"], f"{third['label']}?", void["label"]
     assert [items[label].type for label in labels] == ["a-n-G", "a-p-G", "b-m-p-s-m"]
     assert not {second["label"], f"{second['label']}?"} & items.keys()

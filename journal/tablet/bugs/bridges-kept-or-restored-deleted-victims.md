@@ -10,6 +10,8 @@
 | After a restart beside a silent shard, Foxglove got only 503, and TAK removed nothing | Foxglove began with the guarded status. TAK joined the findings' flag to the markers' | Foxglove skips only the unverified tiles, and says so. A listed deletion needs no complete answer |
 | A marker could stay in Foxglove while the mission time stood still | A deletion covers only earlier entities | Each message is at least 1 µs later than the last |
 
+**A regression,** which a further test found: a person who was rejected and then confirmed stayed out of TAK while the answers were partial, since a decision's time is no revision. A remembered removal now hides no finding.
+
 **Cost.** One more request in each round. A new TAK bridge sends two removals for each deleted marker, and one for each edited one.
 
 **What remains.** A bridge that starts beside a rolled-back tablet has nothing newer to keep.

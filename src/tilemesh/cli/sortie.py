@@ -74,6 +74,7 @@ def add_sortie(
     from tilemesh.runtime.deployment.node_config import list_addresses
     from tilemesh.runtime.run_directory import RunDirectory
     from tilemesh.scenario.launches import list_launches
+    from tilemesh.world.world import check_region
 
     if (output_path is None) == (source_path is None):
         raise ScenarioError("pass either --output, to prepare a sortie, or --from, to adopt one")
@@ -113,6 +114,8 @@ def add_sortie(
             typer.confirm("Go on without them?", abort=True)
         scenario = site.extend_scenario(section, start_in_s)  # Gathering and asking take time.
     world = build_stored_world(scenario, site.directory.read_plan(), True)
+    offset_m = world.building.site_offset
+    check_region(scenario, len(scenario.sorties) - 1, world.search_bounds, offset_m)
     sortie = site.prepare_sortie(world, hosts, RunDirectory(output_path), allows_blank)
     plan, addresses = sortie.plan, list_addresses(sortie.config)
     remaining_s = (sortie.launch_s - site.read_time()) / sortie.config.speed

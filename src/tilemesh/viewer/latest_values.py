@@ -14,7 +14,9 @@ class Revision(NamedTuple, Generic[_Value]):
 
 
 class LatestValues(Generic[_Value]):
-    def __init__(self) -> None:
+    def __init__(self, keeps_deletions: bool = True) -> None:
+        """Without `keeps_deletions`, a listed value replaces a deletion of any revision."""
+        self._keeps_deletions = keeps_deletions
         self._revisions: dict[str, Revision[_Value]] = {}
 
     def merge_answer(
@@ -26,7 +28,9 @@ class LatestValues(Generic[_Value]):
             item = revisions.get(key)
             if item is None:
                 revisions[key] = known if is_partial else known._replace(value=None)
-            elif is_partial and (item.number, not item.value) < (known.number, not known.value):
+            elif (
+                is_partial and item.number < known.number and (known.value or self._keeps_deletions)
+            ):
                 revisions[key] = known
         self._revisions = revisions
         return {key: item.value for key, item in revisions.items()}

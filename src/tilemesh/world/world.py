@@ -348,11 +348,21 @@ def plan_world(scenario: Scenario, building: Building) -> World:
     search_bounds = compute_search_bounds(scenario, building)
     create_grid(search_bounds, scenario.model.tile_m)  # Refuses an excess before planning.
     check_host_limits(np.ptp(search_bounds, axis=0), building.generated)
-    low, high = np.round(np.add(search_bounds, building.site_offset), 2).tolist()
-    for index, region in enumerate(section.region for section in scenario.sorties):
-        if region and (np.minimum(region[1], high) <= np.maximum(region[0], low)).any():
-            raise ScenarioError(f"sorties[{index}].region is outside the box from {low} to {high}")
+    for index in range(len(scenario.sorties)):
+        check_region(scenario, index, search_bounds, building.site_offset)
     return World(scenario, building, plan_flights(scenario, building))
+
+
+def check_region(
+    scenario: Scenario, index: int, bounds: tuple[Vector, Vector], site_offset: Vector
+) -> None:
+    """Raise ScenarioError unless the region of `sorties[index]` overlaps `bounds`."""
+    (low, high), region = (
+        np.round(np.add(bounds, site_offset), 2).tolist(),
+        scenario.sorties[index].region,
+    )
+    if region and (np.minimum(region[1], high) <= np.maximum(region[0], low)).any():
+        raise ScenarioError(f"sorties[{index}].region is outside the box from {low} to {high}")
 
 
 def load_building(scenario: Scenario) -> Building:

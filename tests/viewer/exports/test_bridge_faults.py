@@ -148,3 +148,20 @@ def test_foxglove_deletion_is_later_than_its_entities_while_the_time_stands_stil
             times_ns.append(scene.convert_to_nanoseconds(convert_time.call_args.args[0]))
     publisher.close()
     assert times_ns[0] < times_ns[1] < times_ns[2] < times_ns[0] + 1e6
+
+
+@pytest.mark.parametrize("confirmed_s", [50.0, 60.0])
+def test_rejected_person_who_is_confirmed_returns_to_tak_while_answers_are_partial(
+    tablet, confirmed_s
+):
+    """A decision's time is no revision: `view` stands still, and an older confirmation prevails."""
+
+    def read_item(state, decided_s):
+        person = {"id": "person-1", "label": "P1", "kind": "person", "floor": 0, "summary": ""}
+        person |= {"position": (1, 1, 0), "state": state, "decided_s": decided_s}
+        tablet.answers["findings"] = msgspec.json.encode([person])
+        return next(item for uid, item in reader.read_items().items() if uid.endswith("person-1"))
+
+    reader, tablet.is_partial = TabletReader(URL), True
+    assert read_item("rejected", 60.0) is None
+    assert read_item("confirmed", confirmed_s).callsign == "P1, floor 0"

@@ -115,7 +115,10 @@ class _Session:
         """By tile, the sequence and version of its view, and its GLB."""
         self._unsent_tiles: set[int] = set()
         self._findings_key: object = None
-        self._markers, self._findings = LatestValues[Marker](), LatestValues[Finding]()
+        self._markers, self._findings = (
+            LatestValues[Marker](),
+            LatestValues[Finding](keeps_deletions=False),
+        )
 
     def forget_scene(self) -> None:
         self._unsent_tiles, self._findings_key = set(self._models), None
@@ -149,7 +152,11 @@ class _Session:
 
     def _publish_findings(self, t: float) -> None:
         listed, is_partial = self._client.fetch_json("findings", list[Finding])
-        people = (Revision(f.id, f.decided_s or 0, f) for f in listed if f.kind == "person")
+        people = (
+            Revision(f.id, f.decided_s or 0, None if f.state == "rejected" else f)
+            for f in listed
+            if f.kind == "person"
+        )
         known_people = filter(None, self._findings.merge_answer(people, is_partial).values())
         self.publisher.publish_findings(
             t, [*known_people, *(f for f in listed if f.kind == "void")]

@@ -40,9 +40,8 @@ class TabletReader:
     def __init__(self, url: str) -> None:
         self._fetch = TabletClient(url).fetch_json
         self._site: _Site | None = None
-        self._markers, self._findings, self._drones = (
-            LatestValues[events.Item]() for _ in range(3)
-        )
+        self._markers, self._drones = LatestValues[events.Item](), LatestValues[events.Item]()
+        self._findings = LatestValues[events.Item](keeps_deletions=False)
 
     def read_items(self) -> dict[str, events.Item | None]:
         """Return the items by uid, with None for those that have been removed."""
