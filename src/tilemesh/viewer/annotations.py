@@ -6,7 +6,7 @@ import random
 import secrets
 import time
 from collections import deque
-from collections.abc import Callable, Iterable, Mapping, Set
+from collections.abc import Callable, Collection, Iterable, Mapping, Set
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Final, NamedTuple
@@ -229,12 +229,19 @@ class AnnotationStore:
                 self._merge_content(content, writes, saved_ids, read_at)
         return content.registers.writes
 
+    def restore_writes(self, writes: Collection[Write]) -> None:
+        """Store those of `writes` that the file neither has nor supersedes."""
+        if not self.has_writes(writes):
+            with self._file.edit_content() as content:
+                for write in writes:
+                    content.registers.merge_write(write)
+
     def merge_store(self, source: "AnnotationStore") -> None:
         """Add the writes of another disk of the site, with what it has proved of them."""
         registers, settings, _ = source._file.read_content()
         with self._file.edit_content() as content:
             for write in registers.writes.values():
-                content.registers.merge_write(write)
+                markers.merge_write(content.registers, write)
             saved_ids = content.settings.saved_ids | settings.saved_ids
             content.settings.saved_ids = saved_ids.intersection(content.registers.writes)
             content.settings.coverage.merge_coverage(settings.coverage)
@@ -348,7 +355,7 @@ class AnnotationStore:
         registers, settings = content.registers, content.settings
         previous = set(registers.writes), msgspec.msgpack.encode(settings, order="deterministic")
         for write in writes:
-            registers.merge_write(write)
+            markers.merge_write(registers, write)
         confirmed_ids = select_confirmable_ids(registers, self._schedule.number, saved_ids)
         settings.saved_ids = settings.saved_ids.union(confirmed_ids).intersection(registers.writes)
         if self._boot_id is not None:
@@ -369,7 +376,7 @@ class AnnotationStore:
         min_t = self._schedule.start_s if self._list_missing_sorties(content) else -math.inf
         for key, value, _, is_saved, marker, _ in self._list_entries(content):
             votes, vote = number_agreement.list_votes(registers, key), None
-            if not marker or (votes and votes[0].round_index == FINAL_ROUND):
+            if not marker or (votes and votes[-1].round_index == FINAL_ROUND):
                 continue
             if marker.number:
                 vote = Vote(FINAL_ROUND, False, marker.number) if is_saved else None

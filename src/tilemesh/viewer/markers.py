@@ -24,6 +24,7 @@ from tilemesh.replication.registers.writes import (
 from tilemesh.viewer.number_agreement import (
     FINAL_ROUND,
     UNVERSIONED_ROUND,
+    create_alias_write,
     decode_vote,
     list_votes,
 )
@@ -134,6 +135,22 @@ class MarkerEntry(NamedTuple):
 def derive_key(idempotency_key: str) -> bytes:
     digest = hashlib.blake2s(idempotency_key.encode(), digest_size=MAX_KEY_BYTES - 1)
     return Namespace.MARKER.create_key(digest.digest())
+
+
+def merge_write(registers: Registers, write: Write) -> None:
+    """Keep the number of a retry that an edit of the original supersedes."""
+    siblings = list(registers.get_siblings(write.key).values())
+    if write in siblings:
+        return
+    registers.merge_write(write)
+    if write.key[0] == Namespace.MARKER:
+        kept_numbers = _collect_numbers(registers.get_siblings(write.key).values())
+        for number in _collect_numbers([write, *siblings]) - kept_numbers:
+            registers.merge_write(create_alias_write(write.key, number))
+
+
+def _collect_numbers(writes: Iterable[Write]) -> set[int]:
+    return {number for write in writes for number in decode_value(write.value).numbers}
 
 
 def encode_value(value: object) -> bytes:

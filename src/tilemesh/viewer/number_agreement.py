@@ -36,8 +36,13 @@ def create_number_write(marker_key: bytes, vote: Vote) -> Write:
     return Write(_get_number_key(marker_key), ((0, vote.round_index),), value)
 
 
+def create_alias_write(marker_key: bytes, number: int) -> Write:
+    """It is in no round, so that none supersedes it, and the number still reaches its marker."""
+    return Write(_get_number_key(marker_key), ((1, 1),), number.to_bytes(_NUMBER_BYTES))
+
+
 def list_votes(registers: Registers, marker_key: bytes) -> list[Vote]:
-    """Return those of the latest round, the uncontested and the lowest numbers first."""
+    """Return any aliases, then the latest round's votes, uncontested and low numbers first."""
     return sorted(map(decode_vote, registers.get_siblings(_get_number_key(marker_key)).values()))
 
 

@@ -126,7 +126,7 @@ def test_format_version_4_is_read_and_then_migrated(tmp_path):
     assert [(m.id, m.revision, m.text) for m in store.read_markers()] == expected
     assert store.add_marker(200, 0, (1, 1, 0), "victim", "again", "new").id == 17001
     added = store.add_marker(200, 0, (1, 1, 0), "note", "next")
-    assert added.number > 17001
+    assert added.number == 100_001  # The first of sortie 0's numbers above 17,001.
     assert store.update_marker(900, 3, text="edited twice")
     with pytest.raises(DeletedMarkerError):
         store.add_marker(200, 0, (1, 1, 0), "victim", "again", "deleted")

@@ -147,18 +147,21 @@ def test_retry_does_not_undo_the_deletion_of_its_original(stores):
 
 
 @pytest.mark.parametrize("edited_index", [None, 0, 1])
-def test_retry_on_another_disk_has_the_id_of_its_original(stores, edited_index):
-    ids = [
-        store.add_marker(50, 0, (2, 2, 0), "hazard", "gas", "key", number=number).id
+@pytest.mark.parametrize("name", ["id", "number"])
+@pytest.mark.parametrize("index", [0, 1], ids=["first", "retry"])
+def test_id_and_both_numbers_of_a_retried_marker_reach_it(stores, edited_index, name, index):
+    added = [
+        store.add_marker(50, 0, (2, 2, 0), "hazard", "gas", "key", number=number)
         for store, number in zip(stores, (2, 9), strict=True)
     ]
-    assert ids[0] == ids[1]
+    assert added[0].id == added[1].id
+    ids = [getattr(marker, name) for marker in added]
     if edited_index is not None:
         stores[edited_index].update_marker(ids[edited_index], text="gas")
     merge_stores(*stores)
-    assert stores[1].update_marker(ids[0], text="fire")
+    assert stores[1].update_marker(ids[index], text="fire")
     assert merge_stores(*stores) == ["fire", "safe"]
-    stores[1].delete_marker(ids[0])
+    stores[1].delete_marker(ids[index])
     assert merge_stores(*stores) == ["safe"]
 
 

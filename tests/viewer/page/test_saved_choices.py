@@ -11,6 +11,7 @@ from playwright.sync_api import expect
 from testbed.browser import LANDSCAPE, PHONE_PORTRAIT, wait_until
 from testbed.findings import THERMAL_OVERRIDES
 from testbed.nodes.swarm import build_small_world
+from testbed.viewer.clients import create_client
 from testbed.viewer.pending_node import serve_pending_node
 from testbed.viewer.status_overrides import override_status
 from tilemesh.runtime.simulator.simulator import simulate
@@ -196,7 +197,7 @@ def test_pending_decision_is_sent_again_after_a_wipe(node, open_page):
     assert wait_until(node.store.read_decisions)[0].value.state == "confirmed"
     node.confirm_writes()
     wait_until(
-        lambda: tablet.page.evaluate("!Object.keys(localStorage).join().includes('pending')")
+        lambda: tablet.page.evaluate("!Object.keys(localStorage).join().includes('receipt')")
     )
 
 
@@ -297,3 +298,46 @@ def test_deletion_that_loses_to_an_edit_leaves_no_draft(node, open_page, tmp_pat
     expect(tablet.page.locator("#notices")).to_contain_text("someone else has changed it")
     expect(tablet.page.locator(".draft")).to_have_count(0)
     assert list_texts(node.store) == ["two adults"]
+
+
+def wait_for_receipts(tablet):
+    for _ in range(2):
+        with tablet.page.expect_response("**/api/receipts*"):
+            pass
+
+
+def test_pending_rejection_does_not_replace_a_concurrent_confirmation(node, open_page, tmp_path):
+    tablet = open_tool(open_page, node, "Findings")
+    row, other_run = get_person_row(tablet), tmp_path / "other"
+    other = create_client(shutil.copytree(node.store.directory.parents[1], other_run))
+    other.put(f"/api/findings/{row.person['id']}?at_s=45", json={"state": "confirmed"})
+    for button, label in (row.confirm, "Confirmed"), (row.reject, "Rejected"):
+        button.press("Enter")
+        expect(row.element).to_contain_text(f": {label}")
+    node.store.merge_writes(other.app.state.tablet_map.annotations.read_writes().values())
+    expect(row.element).to_contain_text("Another tablet has decided differently")
+    wait_for_receipts(tablet)
+    assert {item.value.state for item in node.store.read_decisions()} == {"confirmed", "rejected"}
+    assert tablet.read_state("state.error") is None
+
+
+def test_pending_coordinates_do_not_replace_later_ones_of_the_same_time(node, open_page):
+    tablet = open_tool(open_page, node, "Measure")
+    for position in KNOWN_POINTS:
+        tablet.tap_position(position)
+    tablet.page.get_by_text("These are known points").tap()
+    node.store.write_georeference(tablet.fetch_json("status")["t"], None)
+    tablet.wait_for_state("state.site.changed_s !== null")
+    set_coordinates(tablet, "41.1, 28.978400", "41.1, 28.978495")
+    expect(tablet.page.locator("#tool-panel")).to_contain_text("Pending: only this tablet")
+    later = Georeference(41.3, 28.9784, None, 0)
+    node.store.write_georeference(node.store.read_georeference_time(), later)
+    expect(tablet.page.locator("#tool-panel")).to_contain_text("Not in force")
+    wait_for_receipts(tablet)
+    assert node.store.read_georeferences() == [later]
+
+
+@pytest.mark.parametrize("receipt", ["", "not base64", "AAAAAAAAAAAAkA=="])
+def test_damaged_receipt_is_refused(run_directory, receipt):
+    answer = create_client(run_directory).post("/api/receipts", json={"receipt": receipt})
+    assert answer.status_code == 400

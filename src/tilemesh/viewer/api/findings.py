@@ -20,6 +20,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
+from tilemesh.viewer.api.receipts import add_receipt
 from tilemesh.viewer.api.region_guard import RegionGuardDependency
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.findings.records import STATE_LABELS, Finding, FindingKind, FindingState
@@ -77,6 +78,7 @@ async def decide_finding(
     clock: ClockDependency,
     confirmation: ConfirmationDependency,
     guard: RegionGuardDependency,
+    response: Response,
     finding_id: Annotated[str, Path(max_length=64)],
     request: DecisionRequest,
 ) -> Finding:
@@ -100,6 +102,7 @@ async def decide_finding(
     annotations, t = tablet_map.annotations, round(snapshot.t, 1)
     author = get_author(tablet_map, request.author)
     writes = await run_in_threadpool(annotations.write_decision, entry, request.state, t, author)
+    add_receipt(response, tablet_map, writes)
     if region:
         writes.append(await run_in_threadpool(annotations.write_priority_region, region))
     await confirmation.wait_for_quorum(lambda: annotations.are_saved(writes))

@@ -3,7 +3,7 @@
 from typing import Annotated
 
 import numpy as np
-from fastapi import APIRouter, Query
+from fastapi import APIRouter, Query, Response
 from fastapi.concurrency import run_in_threadpool
 from pydantic import Field
 
@@ -20,6 +20,7 @@ from tilemesh.viewer.api.dependencies import (
     MapDependency,
     UnverifiedSnapshotDependency,
 )
+from tilemesh.viewer.api.receipts import add_receipt
 from tilemesh.viewer.georeference import Georeference, KnownPoint, fit_georeference
 
 router = APIRouter(tags=["site"])
@@ -88,6 +89,7 @@ async def set_site(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     confirmation: ConfirmationDependency,
+    response: Response,
     known: KnownPoints,
 ) -> Georeference:
     """Set the origin and the heading from two known points, for all tablets."""
@@ -102,6 +104,7 @@ async def set_site(
         if shift_m > known.max_shift_m:
             raise SiteShiftError(shift_m)
     write = await run_in_threadpool(store.write_georeference, snapshot.t, georeference)
+    add_receipt(response, tablet_map, [write])
     await confirmation.wait_for_quorum(lambda: store.are_saved([write]))
     return georeference
 

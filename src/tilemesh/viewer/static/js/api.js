@@ -1,5 +1,6 @@
 // Requests to the tablet's HTTP API.
 
+import { storeReceipt } from "./pending_writes.js";
 import { state, updateState } from "./store.js";
 
 export const NO_CONNECTION = "no connection to the tablet";
@@ -50,6 +51,7 @@ export async function sendRequest(path, options = {}) {
     signal:
       method || timeoutMs ? AbortSignal.timeout(timeoutMs ?? TIMEOUT_MS) : createReadSignal(signal),
   });
+  if (method) storeReceipt(path, response);
   if (response.ok) return response;
   const error = await response.json().catch(() => ({ detail: response.statusText }));
   throw new ApiError(response.status, error);

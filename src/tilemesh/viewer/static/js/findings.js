@@ -1,7 +1,6 @@
 // The list of findings: its refresh, and the operator's decisions.
 
 import { fetchJson, runAction, sendRequest } from "./api.js";
-import { listPendingWrites, removePendingWrite, storePendingWrite } from "./pending_writes.js";
 import { sendRegionRequest } from "./region_requests.js";
 import { state, updateState, watchState } from "./store.js";
 import { getContentKey, refreshStatus } from "./sync.js";
@@ -40,30 +39,7 @@ async function refreshList(kind) {
   const isTrue = (name) => response.headers.get(`Tilemesh-${name}`) === "true";
   const mayLackFindings = isTrue("May-Be-Partial");
   updateState({ mayLackFindings, hasSearchedFloor: isTrue("Has-Searched-Floor") });
-  if (atS === null) await repeatLostDecisions(kind, mayLackFindings);
   return true;
-}
-
-/** Sends each decision again that the tablet has lost, unless another has been made meanwhile. */
-async function repeatLostDecisions(kind, mayLackFindings) {
-  for (const write of listPendingWrites(kind)) {
-    const { id, label, state: decidedState, earlierStates } = write;
-    const finding = lists[kind].find((candidate) => candidate.id === id);
-    if (finding && finding.decided_s !== null && finding.decided_s >= write.decidedS) {
-      if (finding.is_saved) removePendingWrite(kind, id);
-      continue;
-    }
-    const replacedState = earlierStates.includes(finding?.state) ? finding.state : "open";
-    try {
-      const isSent = await sendDecision({ id, kind, label, state: replacedState }, decidedState);
-      if (!isSent) removePendingWrite(kind, id);
-    } catch (error) {
-      if (![404, 409].includes(error.status) || (error.status === 404 && mayLackFindings)) continue;
-      removePendingWrite(kind, id);
-      const subject = `${label}: ${STATE_LABELS[decidedState]}`;
-      updateState({ error: `The tablet has lost "${subject}", and ${error.message}. Decide again.` });
-    }
-  }
 }
 
 /** Voids take every floor's plan, so they are requested only while their list is open. */
@@ -72,7 +48,7 @@ export function startFindings() {
   const loadPeople = async () => isRunning() && refreshList("person");
   let [loadedKey, loadedAtMs] = [null, 0];
   const refreshVoids = createTask(async () => {
-    if (!isRunning() || (state.tool !== "findings" && !listPendingWrites("void").length)) return;
+    if (!isRunning() || state.tool !== "findings") return;
     const key = `${state.atS}/${decisionCount}/${!state.layout.is_live && getContentKey()}`;
     if (key === loadedKey && performance.now() - loadedAtMs < VOID_INTERVAL_MS) return;
     if (await refreshList("void")) [loadedKey, loadedAtMs] = [key, performance.now()];
@@ -81,24 +57,17 @@ export function startFindings() {
   watchState(["status", "tool"], refreshVoids);
 }
 
-/** Replaces only the given state, and returns false if the operator keeps another's request. */
-async function sendDecision({ id, kind, label, state: replacedState }, findingState) {
+/** Replaces only the given state. The answer does not wait for the drones. */
+async function sendDecision({ id, kind, state: replacedState }, findingState) {
   const path = `findings/${encodeURIComponent(id)}`;
   const body = { state: findingState, replaced_state: replacedState };
   const options = { method: "PUT", query: { at_s: null, timeout_s: 0 }, body };
   const sendsScouts = findingState === "look_again" && state.layout.is_live;
   const decided = await (sendsScouts ? sendRegionRequest : fetchJson)(path, options);
-  if (!decided) return false;
+  if (!decided) return;
   decisionCount++;
-  const earlier = listPendingWrites(kind).find((write) => write.id === id)?.earlierStates ?? [];
-  const write = { id: decided.id, label, state: decided.state, decidedS: decided.decided_s };
-  removePendingWrite(kind, id);
-  if (!decided.is_saved) {
-    storePendingWrite(kind, { ...write, earlierStates: [...earlier, replacedState] });
-  }
   lists[kind] = lists[kind].map((finding) => (finding.id === id ? decided : finding));
   publishLists();
-  return true;
 }
 
 export async function decideFinding(finding, findingState) {

@@ -1,6 +1,6 @@
 // Loads the mission's layout and starts every part of the page.
 
-import { fetchJson } from "./api.js";
+import { fetchJson, sendRequest } from "./api.js";
 import { ignoreRepeatedTaps } from "./dom.js";
 import { findFloor } from "./grid.js";
 import { startOutageClock } from "./outage.js";
@@ -16,6 +16,7 @@ import { startSliders } from "./panels/sliders.js";
 import { startMarkerStall } from "./panels/marker_stall.js";
 import { startMissingMarkers } from "./panels/missing_markers.js";
 import { startStalls } from "./panels/stalls.js";
+import { returnReceipts } from "./pending_writes.js";
 import { startRegionWatch } from "./region_requests.js";
 import { restoreSession } from "./session.js";
 import { startSite } from "./site.js";
@@ -37,6 +38,7 @@ await refreshStatus();
 startSync();
 startSite();
 startRegionWatch();
+returnReceipts(sendRequest);
 startOutageClock();
 startHeader();
 startArchive();

@@ -3,7 +3,7 @@
 import { fetchJson, sendRequest } from "./api.js";
 import { createCard, createDefinitionList, createHint, createStack, updateChildren } from "./dom.js";
 import { formatLabel } from "./markers.js";
-import { listPendingWrites, removePendingWrite, storePendingWrite } from "./pending_writes.js";
+import { PENDING_STATUS } from "./pending_writes.js";
 import { state, updateState, watchState } from "./store.js";
 import { createTask } from "./tasks.js";
 import { TEXT_COLOR, drawLine, drawText } from "./views/symbols.js";
@@ -11,9 +11,10 @@ import { TEXT_COLOR, drawLine, drawText } from "./views/symbols.js";
 const POLL_INTERVAL_MS = 3000;
 const ARROW_CENTER = [36, 80];
 const ARROW_RADIUS_PX = 14;
-const PENDING_STATUS = 202;
 /** Counts the writes of this page. An answer that was requested before one is outdated. */
 let writeCount = 0;
+/** The coordinates that this page has set, until they are saved. */
+let pendingGeoreference = null;
 
 function describeOutcome(isSaved, { heading_deg: headingDeg, mismatch_m: mismatchM }) {
   const outcome = isSaved ? "Saved" : "Pending: only this tablet has them yet";
@@ -21,36 +22,30 @@ function describeOutcome(isSaved, { heading_deg: headingDeg, mismatch_m: mismatc
   return `${outcome}. ${fit}, and the distances differ by ${mismatchM.toFixed(1)} m.`;
 }
 
-/** `body` is that of `PUT api/site`. `replacedS` is when the replaced coordinates were set. */
-export async function writeSite(body, replacedS = state.site?.changed_s ?? null) {
-  writeCount++;
-  const response = await sendRequest("site", { method: "PUT", body }).finally(() => writeCount++);
+/** `body` is that of `PUT api/site`. */
+export async function writeSite(body) {
+  [pendingGeoreference, writeCount] = [null, writeCount + 1];
+  const response = await sendRequest("site", { method: "PUT", body });
   const [georeference, isSaved] = [await response.json(), response.status !== PENDING_STATUS];
-  if (isSaved) removePendingWrite("site", 0);
-  else storePendingWrite("site", { id: 0, points: body.points, georeference, replacedS });
+  [pendingGeoreference, writeCount] = [isSaved ? null : georeference, writeCount + 1];
   updateState({ siteOutcome: describeOutcome(isSaved, georeference) });
 }
 
-/** Sends the coordinates again if the tablet has lost them, unless others were set meanwhile. */
-async function settlePendingSite(site, { points, georeference, replacedS }) {
+function updateOutcome({ georeference, is_saved: isSaved }) {
   const names = ["latitude_deg", "longitude_deg", "heading_deg"];
-  const isInForce = names.every((name) => site.georeference?.[name] === georeference[name]);
-  if (isInForce && !site.is_saved) return;
-  if (!isInForce && (site.changed_s ?? -1) <= (replacedS ?? -1)) {
-    return writeSite({ points }, replacedS);
-  }
-  removePendingWrite("site", 0);
-  const error = "Someone else has replaced the coordinates that you set.";
-  const outcome = { siteOutcome: describeOutcome(true, georeference) };
-  updateState(isInForce ? outcome : { siteOutcome: error, error });
+  const isInForce = names.every((name) => georeference?.[name] === pendingGeoreference[name]);
+  const siteOutcome = isInForce
+    ? describeOutcome(isSaved, georeference)
+    : "Not in force: the tablet now has other coordinates than those that you set.";
+  if (isInForce && isSaved) pendingGeoreference = null;
+  updateState({ siteOutcome });
 }
 
 export const refreshSite = createTask(async () => {
   const count = writeCount;
   const site = await fetchJson("site");
   if (JSON.stringify(site) !== JSON.stringify(state.site)) updateState({ site });
-  const [write] = listPendingWrites("site");
-  if (write && count === writeCount) await settlePendingSite(site, write);
+  if (pendingGeoreference && count === writeCount) updateOutcome(site);
 });
 
 export function startSite() {
