@@ -153,6 +153,21 @@ def test_number_is_shown_only_once_saved_and_is_written_to_new_holders():
     assert later.get_numbers() == other.get_numbers() == {0: 101, 4: 102, 8: 103}
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a tablet that missed a sortie numbers its people again before it hears their numbers",
+)
+def test_late_tablet_gives_no_second_number_to_a_person_of_an_earlier_sortie():
+    first, late, report = FakeClient(1), FakeClient(2), create_report(0, 0)
+    late.table = PersonTable(sortie=1)
+    for client, holders in (first, Registers()), (late, Registers()):
+        client.table.add_reports(0.0, [report], is_in_map=True)
+        for _ in range(2):
+            client.exchange_numbers(holders)
+    assert late.get_numbers()[0] in (None, first.get_numbers()[0])
+
+
 def test_people_after_a_recovery_get_no_number_that_only_lost_holders_knew():
     lost, moved, holders = FakeClient(1), FakeClient(2), Registers()
     BlockSequence(0, TabletSlot()).skip_blocks(moved.registers, random.Random(1))

@@ -179,6 +179,21 @@ def test_lost_disk_beside_a_holder_that_was_never_reached_completes_no_read(has_
     assert not has_read(cluster)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="once the holders are stranded, the tablets' disks are the only copies",
+)
+def test_saved_marker_outlasts_all_tablets_disks_between_sorties():
+    cluster = Cluster(1, loss=0)
+    empty_files = [tablet.file.create_copy() for tablet in cluster.tablets]
+    add_marker(cluster, "trapped")
+    cluster.run_for(20)
+    cluster.start_sortie(math.inf, empty_files)
+    cluster.run_for(30)
+    assert list_markers(cluster) == [("trapped", True)]
+
+
 @pytest.mark.parametrize("round_trip_s", [6, 7])
 def test_lost_holder_is_replaced_over_slow_paths(round_trip_s):
     cluster = Cluster(1, loss=0)
