@@ -1,4 +1,4 @@
-"""Tiles that a later sortie does not change keep their observation times and error radii."""
+"""Tiles keep their observation times and error radii from one sortie to the next."""
 
 from contextlib import closing
 
@@ -50,7 +50,7 @@ def list_equal_tiles(first_digests, second_digests):
     return tiles
 
 
-def test_unchanged_tiles_keep_their_observation_times(directory):
+def test_tiles_keep_their_observation_times(directory):
     tile_count = directory.read_plan().grid.tile_count
     earlier, earlier_digests = read_tablet(directory, "tablet-1", LAUNCH_S - 1)
     later, digests = read_tablet(directory, "tablet-1", np.inf)
@@ -59,6 +59,8 @@ def test_unchanged_tiles_keep_their_observation_times(directory):
         TileTimes(tile_count, s).compute_observation_times() for s in (earlier, later)
     )
     assert np.all(times[:, tiles] >= expected[:, tiles])
+    changed_tiles = sorted(earlier_digests.keys() - tiles)  # On the way to the region.
+    assert np.mean(times[0, changed_tiles] >= expected[0, changed_tiles]) > 0.8
 
 
 def test_views_of_a_checkpoint_have_the_radii_of_fed_views(directory):

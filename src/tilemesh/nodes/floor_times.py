@@ -12,7 +12,7 @@ from typing import Final, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from tilemesh.model.field.cell_sets import CellSet, create_cell_set
+from tilemesh.model.field.cell_sets import CellSet, convert_to_mask, create_cell_set
 from tilemesh.model.field.layout import CELL_COUNT
 from tilemesh.model.verification.layer import LAYER_BIAS_CELLS
 from tilemesh.nodes.tile_blocks import MAX_STOREY_COUNT, UNKNOWN_TIME, Times
@@ -31,6 +31,7 @@ _POSE_ERROR_M: Final = 0.05
 _ERROR_PER_M: Final = 0.035
 """A return this near to the side of a cell may be from the adjacent one, such as a hole's rim."""
 _HEIGHT_ERROR_CELLS: Final = 0.2
+_SQUARE_COUNT: Final = TILE_CELLS[0] * TILE_CELLS[1]
 _WORD_BITS: Final = 32
 STOREY_NUMBER_COUNT: Final = 7
 """Of `encode_times`: the storey's time, and two sets of squares, each with a time and two words."""
@@ -54,6 +55,13 @@ def split_square_times(observed_at: int, square_times: Times) -> StoreyTimes:
     groups = (int(times[0]), is_older & ~is_later), (later_at, is_later)
     sets = tuple((t, create_cell_set(np.flatnonzero(mask))) for t, mask in groups if mask.any())
     return StoreyTimes(observed_at, sets)
+
+
+def compute_square_times(storey: StoreyTimes) -> Times:
+    times = np.full(_SQUARE_COUNT, storey.observed_at, np.uint32)
+    for t, squares in storey.older_sets:
+        times[convert_to_mask(squares)[:_SQUARE_COUNT]] = t
+    return times
 
 
 def list_numbers(storey: StoreyTimes) -> list[int]:

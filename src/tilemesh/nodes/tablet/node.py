@@ -366,6 +366,11 @@ class Tablet(MeshNode):
             return
         if held is None or coded.version > held.version:
             self._record_cells(now, coded.tile, view)
+        start_s = self._context.plan.sortie.start_s
+        if held and self._times.has_earlier_times(coded.tile, held.digest, start_s):
+            with suppress(MalformedDataError):
+                earlier_view = self._views.load_view(coded.tile)
+                self._times.transfer_times(coded.tile, earlier_view, view, coded.digest)
         entry = self._views.create_entry(coded, view)
         self._views.store_entry(coded.tile, entry)
         self._store.append_view(now, coded.tile, entry.name, entry.data)
