@@ -6,7 +6,7 @@
 
 **Cause.** Only the planning of flights checks a region, and a stored mesh or a site plans none. The warnings were for the unused disks in the tablet's copy of the plan.
 
-**Fix.** The command refuses a region that overlaps no tile, and skips the disks of the planned launch on the hardware API.
+**Fix.** The command refuses a region outside the search box, and skips the disks of the planned launch on the hardware API.
 
 **Cost.** None.
 

@@ -162,8 +162,6 @@ class SiteDirectory:
             model_hash=earlier.model_hash,
             launch_id=earlier.launch_id,
         )
-        if not plan.mark_region_tiles().any():
-            raise ScenarioError("--region overlaps no tile of the map; give it in site coordinates")
         sortie = replace(plan.sortie, is_time_estimated=self._clock.is_estimated)
         plan = replace(plan, sortie=sortie)
         config = self._assign_hosts(world, plan, hosts)
