@@ -20,7 +20,7 @@ from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_flight_s
 
-_MIN_UTILITY: Final = 0.1
+_MIN_UTILITY: Final = 2.0
 _MIN_TASK_UTILITY: Final = 0.01
 """Below this, a scout moves to its next sector, or ends."""
 _LEAVE_UTILITY: Final = 2.5
