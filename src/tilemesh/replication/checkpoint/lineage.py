@@ -7,7 +7,7 @@ from collections.abc import Container
 from typing import NamedTuple
 
 from tilemesh.protocol.messages import DeltaId, Restored, RestoredView, Submit, ViewId
-from tilemesh.protocol.versions import get_epoch
+from tilemesh.protocol.versions import get_epoch, remove_epoch
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.checkpoint.manifest import Lineage, ManifestEntry
 from tilemesh.replication.checkpoint.records import Origin, TileCheckpoint
@@ -42,7 +42,7 @@ def find_lineage(history: SiteHistory, sortie: int, tile: int) -> Lineage:
     origin = start.origin
     if not origin.version:
         return Lineage()
-    found = _find_state(history, origin.sortie, tile, origin.digest)
+    found = _find_state(history, origin.sortie, tile, origin.digest, origin.version)
     lineage = unknown if found is None else found
     return lineage._replace(origins=(*lineage.origins, origin))
 
@@ -146,10 +146,16 @@ def _list_decided_ids(history: SiteHistory, tile: int, epoch: int) -> list[Delta
     return [*logs[0].list_withdrawn_ids(), *(submit.delta_id for submit in submits)]
 
 
-def _find_state(history: SiteHistory, sortie: int, tile: int, digest: int) -> Lineage | None:
-    """Return the lineage of the state with `digest`, if the archive of `sortie` produces it."""
+def _find_state(
+    history: SiteHistory, sortie: int, tile: int, digest: int, version: int | None = None
+) -> Lineage | None:
+    """Return the lineage of the state with `digest`, if the archive of `sortie` produces it.
+
+    A delta can leave the digest unchanged. Without `version`, this takes the first such state.
+    """
     lineage = find_lineage(history, sortie, tile)
-    if lineage.origins and lineage.origins[-1].digest == digest:
+    may_be_start = version is None or remove_epoch(version) <= 1
+    if may_be_start and lineage.origins and lineage.origins[-1].digest == digest:
         return lineage
     logs = history.get_logs(sortie, tile)
     if not logs or (start := history.read_start(sortie, tile)) is None:
@@ -158,6 +164,6 @@ def _find_state(history: SiteHistory, sortie: int, tile: int, digest: int) -> Li
         delta_ids = log.list_withdrawn_ids()
         for step in history.replay_log(log, start):
             delta_ids.append(step.submit.delta_id)
-            if step.state.digest == digest:
+            if step.state.digest == digest and version in (None, step.version):
                 return lineage._replace(delta_ids=lineage.delta_ids.union(delta_ids))
     return None
