@@ -3,6 +3,7 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from testbed.cli.bench import Bench
@@ -10,7 +11,11 @@ from testbed.cli.drivers import SITE, ScriptedDriver
 from testbed.runtime.fakes import create_hosts
 from tilemesh.cli.main import app
 from tilemesh.hardware import FlightPhase, LaunchError, run_node
+from tilemesh.nodes.factory import create_node
+from tilemesh.protocol.flight_order import NO_ORDER, FlightOrder
 from tilemesh.runtime.deployment.deployment import plan_deployment
+from tilemesh.runtime.json_files import write_json
+from tilemesh.runtime.node_platform import NodePlatform
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
 from tilemesh.scenario.loader import parse_scenario
@@ -81,6 +86,24 @@ def test_later_sortie_implies_resume_only_until_its_launch(bench, tmp_path):
     with pytest.raises(LaunchError, match='launch="resume"'):
         bench.run_for(20)
     assert not waypoints
+
+
+def test_order_to_land_from_the_countdown_holds_a_joining_scout(bench, tmp_path):
+    drones = RunDirectory(tmp_path / "drones")
+    scenario = bench.directory.read_scenario()
+    swarm = replace(scenario.swarm, radio_time_s=8000)  # The sortie is still on.
+    write_json(bench.directory.path / "scenario.json", replace(scenario, swarm=swarm))
+    bench.directory.write_plan(replace(bench.directory.read_plan(), radio_time_s=8000))
+    options = "--output", drones.path, "--drones", 1, "--start-in", 60, "--number", 1
+    arguments = list(map(str, ("sortie", bench.directory.path, *options)))
+    CliRunner().invoke(app, arguments, catch_exceptions=False)
+    plan = drones.read_current_plan()
+    launch_s = plan.joined[0].sortie.launch_s
+    platform = NodePlatform("scout", "1", None, plan.entrance, 0.0)
+    scout = create_node(plan.scout_ids[-1], plan, platform, launch_s)
+    order = NO_ORDER.create_successor(launch_s - 30, FlightOrder.LAND)
+    scout._mesh.raise_shared_value(order.encode())
+    assert scout.get_flight_order() is FlightOrder.LAND
 
 
 def test_drone_that_restarts_in_the_air_after_the_end_lands(bench):
