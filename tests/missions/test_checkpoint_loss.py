@@ -127,6 +127,7 @@ def test_checkpoint_of_a_stopped_tablet_is_rebuilt_for_the_next_sortie(directory
         assert mismatch == f"tablet has a damaged checkpoint of sortie 1, in tiles {tile}"
     else:
         path.unlink()
+    assert audit_run(directory.path).violations == []
     assert rebuild_tiles(directory) == expected == (expected[0], [])
 
 
@@ -215,7 +216,9 @@ def test_deltas_that_only_a_skipped_sortie_has_restored_are_offered_again(tmp_pa
     assert {counts[delta_id] for delta_id in acknowledged_ids} == {1}
 
 
-@pytest.mark.parametrize("loss_s", [50, 1014], ids=["in the earlier sortie", "in the later one"])
+@pytest.mark.parametrize(
+    "loss_s", [50, 1014, 1024], ids=["earlier sortie", "during the restore", "after it"]
+)
 def test_deltas_are_offered_again_after_a_recovery(tmp_path, loss_s):
     """Sortie 1 starts blank. The shards that lose all members continue on empty logs."""
     keys = {

@@ -60,3 +60,9 @@ that is elected after the closing time adds an empty entry behind the mark, whic
 - One byte in each archive request. No origin queries, and no fetch of records by running tablets.
 - The sortie's directory grows by all archives and one checkpoint.
 - Every minute, a tablet reads two checkpoints and two archives.
+
+## The search
+
+`python -m testbed.faults.handovers` finds three planted errors: records that are not rebuilt, an ignored manifest, and deltas that are not offered. It missed the first until its scouts wrote to every tile
+in every sortie, since a record without later deltas matters to nobody. That change also showed a false verdict: a bit flipped after the tablet's last pass, and the audit reported 96 violations on a tile whose record could be
+rebuilt. The audit now rebuilds it in memory, and `replay` still names the damage.

@@ -29,13 +29,20 @@ def read_archives(directory: RunDirectory, plan: MissionPlan) -> dict[str, Archi
 
 
 def read_checkpoint(directory: RunDirectory, plan: MissionPlan) -> dict[int, TileCheckpoint]:
-    """Return, by tile, the records that any remaining disk has."""
+    """Return, by tile, the records that any remaining disk has, or that a tablet can rebuild."""
     tiles, number = dict[int, TileCheckpoint](), plan.sortie.number
     for name in plan.list_names((*plan.tablet_ids, *plan.replica_ids) if number else ()):
         with _report_failure(path := directory.get_database_path(name)):
             open_file = partial(open_node_file, path)
             file = CheckpointFile(open_file, plan.mission_id, number, plan.grid.tile_count)
             records = (file.read_tile(t) for t in range(plan.grid.tile_count) if t not in tiles)
+            tiles |= {record.origin.tile: record for record in records if record}
+    for name in plan.list_names(plan.tablet_ids if number else ()):
+        with _report_failure(path := directory.get_database_path(name)):
+            history = open_history(path, plan)
+            history.stores_rebuilt_starts = False
+            missing_tiles = [tile for tile in range(plan.grid.tile_count) if tile not in tiles]
+            records = (history.read_start(number, tile) for tile in missing_tiles)
             tiles |= {record.origin.tile: record for record in records if record}
     return tiles
 

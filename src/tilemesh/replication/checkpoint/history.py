@@ -47,6 +47,8 @@ class SiteHistory:
         self._changed_shards: set[tuple[int, int]] = set()
         self._changed_tiles: set[int] = set()
         self.replay_count = 0
+        self.stores_rebuilt_starts = True
+        """False for a reader that must leave the files unchanged."""
 
     def open_archive(self, sortie: int) -> Archive:
         """Return the one object that may write the sortie's file."""
@@ -149,8 +151,10 @@ class SiteHistory:
         start = file.read_tile(tile)
         if start is None and sortie == self.plan.sortie.number:
             self._replayable_tiles.discard(tile)
-        if start is None and may_rebuild and (start := self._rebuild_start(sortie, tile)):
-            file.write_tile(start)
+        if start is None and may_rebuild:
+            start = self._rebuild_start(sortie, tile)
+            if start and self.stores_rebuilt_starts:
+                file.write_tile(start)
         if start is None:
             missing_tiles.add(tile)
         elif tile in missing_tiles:
