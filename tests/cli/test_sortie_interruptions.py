@@ -197,3 +197,16 @@ def test_command_that_was_killed_while_it_published_its_output_can_be_repeated(c
     assert not case.check_directories(case.trial)
     run_sortie_command(case.path, *case.options)
     assert case.check_directories(case.trial)
+
+
+@pytest.mark.parametrize("case", ["join"], indirect=True)
+def test_repeated_command_names_the_step_that_remains(case):
+    case.run_trial()
+    with pytest.raises(ScenarioError, match="already has sortie 1, so start its nodes"):
+        run_sortie_command(case.path, *case.options)
+    shutil.rmtree(case.path)
+    shutil.copytree(case.original, case.path)
+    with pytest.raises(ScenarioError, match="adopt it with --from"):
+        run_sortie_command(case.path, *case.options)
+    run_sortie_command(case.path, "--from", case.output)
+    assert case.check_directories(case.trial)

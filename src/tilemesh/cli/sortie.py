@@ -140,7 +140,11 @@ def _check_number(number: int | None, sortie_count: int, path: Path) -> None:
             f"{path} may lack a sortie, if it is a backup or another tablet has prepared one, so "
             "state this one's --number: 1 for the first after the planned launch"
         )
-    if number != sortie_count:
+    if number < sortie_count:
+        raise ScenarioError(
+            f"{path} already has sortie {number}, so start its nodes. The next is {sortie_count}"
+        )
+    if number > sortie_count:
         raise ScenarioError(
             f"--number is {number}, but the next sortie of {path} is {sortie_count}. Adopt those "
             "that it lacks with --from and their --output directory"

@@ -32,6 +32,11 @@ def stage_output(output: RunDirectory) -> Iterator[RunDirectory]:
     """Yield the directory to fill before `publish_output`. An exception leaves no entry."""
     if (output.path / STAGING_NAME).exists() and not (output.path / "plan.json").exists():
         _remove_entries(output)  # Those of an interrupted `publish_output`.
+    if (output.path / "plan.json").exists() and (output.path / "sorties").exists():
+        raise ScenarioError(
+            f"output directory {output.path} already holds a sortie. If an interrupted command has "
+            "written it, adopt it with --from; otherwise choose another directory"
+        )
     output.check_unused()
     if name := next((name for name in _ENTRY_NAMES if (output.path / name).exists()), None):
         raise ScenarioError(f"output directory {output.path} has {name}; choose another directory")
