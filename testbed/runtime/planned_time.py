@@ -10,19 +10,31 @@ from tilemesh.runtime.deployment import air_server, shared_air
 from tilemesh.runtime.deployment.air_server import AirReply, AirRequest
 from tilemesh.runtime.deployment.node_config import list_addresses, load_config
 from tilemesh.runtime.deployment.shared_clock import ClockReading
-from tilemesh.runtime.deployment.stream import Stream
+from tilemesh.runtime.deployment.stream import Stream, wait_for_input
 from tilemesh.runtime.processes import supervisor
 
 MANUAL_START_S = 86_400
 """With this `--start-in`, only `launch_mission` starts the mission."""
 _LOCKSTEP_TIMEOUT_S = 600
-_TIMEOUT_NAMES = {"MAX_LAG_S", "_MAX_WAIT_LAG_S", "SILENCE_TIMEOUT_S", "_CLOCK_TIMEOUT_S"}
+_TIMEOUT_NAMES = {"MAX_LAG_S", "_MAX_WAIT_LAG_S", "SILENCE_TIMEOUT_S"}
 
 
 @contextmanager
 def keep_hosts_in_lockstep():
-    """Hosts that are forked in the block wait for each other, and never skip time."""
+    """Two hosts that are forked in the block wait for each other, and never skip time."""
+
+    def join_and_synchronize(air, *arguments):
+        """A host that joined an air after its first interval would await it for ever."""
+        while not (air._remote or any(c.is_awaited for c in air._server._clients.values())):
+            air.advance(0.0)
+            wait_for_input(())
+        synchronize_clock(air, *arguments)
+
+    synchronize_clock = shared_air.SharedAir.synchronize_clock
     with ExitStack() as stack:
+        stack.enter_context(
+            mock.patch.object(shared_air.SharedAir, "synchronize_clock", join_and_synchronize)
+        )
         stack.enter_context(mock.patch.object(supervisor.Supervisor, "_skip_to_clock"))
         for module in (supervisor, shared_air, air_server):
             for name in vars(module).keys() & _TIMEOUT_NAMES:
@@ -85,13 +97,14 @@ def skip_to_time(directory, mission_s):
         nonlocal stream
         if stream.is_closed:
             stream = open_stream()
+        # It is repeated, since a host that has not started also goes back to another's time.
+        stream.send(AirRequest(is_awaited=False, clock=ClockReading(mission_s, True)))
         stream.receive()
         return any(r.t >= max(mission_s, 0.1) for r in directory.read_final_telemetry("tablet"))
 
     def open_stream():
         stream = Stream(socket.socket(), key, AirReply)
         stream.socket.connect_ex(list_addresses(config)[0])
-        stream.send(AirRequest(is_awaited=False, clock=ClockReading(mission_s, True)))
         return stream
 
     config, _ = load_config(directory.path / "configs" / "tablet.json")

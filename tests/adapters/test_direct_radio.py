@@ -1,10 +1,13 @@
 """The UDP radio between nodes on loopback."""
 
+import itertools
 import random
 import select
 import socket
+import sys
+import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -22,6 +25,8 @@ from tilemesh.runtime.deployment.node_config import load_config
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, BeaconKind, LaunchBeacon, encode_beacon
 
 # ruff: noqa: F811
+
+HANG_TIMEOUT_S = 120
 
 
 class Endpoint:
@@ -145,3 +150,27 @@ def test_a_drone_that_joins_is_reached_after_its_launch_beacon(directory, stack,
         link.send_frame(Transmission(recipients, b"frame", (), 0))
         assert bool(select.select([drone], [], [], 0.2 + 5 * has_key)[0]) == has_key
         assert not has_key or drone.recv(100).endswith(b"frame")
+
+
+def test_radio_stops_after_an_interrupt_at_any_return_within_an_exchange(directory):
+    def interrupt_at_return(frame, event, argument):
+        if event == "return" and next(return_indices) == index:
+            raise KeyboardInterrupt
+        return interrupt_at_return
+
+    for index in itertools.count():
+        stack, return_indices = ExitStack(), itertools.count()
+        radio = Endpoint(directory, 1, stack).radio
+        with suppress(KeyboardInterrupt):
+            sys.settrace(interrupt_at_return)
+            try:
+                radio.exchange_radio([])
+            finally:
+                sys.settrace(None)
+        time.sleep(0.05)  # The radio's thread asks for commands meanwhile.
+        (thread := threading.Thread(target=stack.close, daemon=True)).start()
+        thread.join(HANG_TIMEOUT_S)
+        assert not thread.is_alive()
+        if next(return_indices) <= index:
+            break
+    assert index > 0

@@ -18,6 +18,7 @@ import threading
 import time
 from collections.abc import Callable
 from contextlib import ExitStack, suppress
+from queue import Empty, SimpleQueue
 from typing import Final
 
 from tilemesh.adapters.config import RadioConfig
@@ -181,9 +182,8 @@ class DirectRadio:
             node_id, plan, link, clock.get_time, has_channels=False
         )
         self.get_counters = self._transceiver.get_counters
-        self._condition = threading.Condition()
-        self._commands: list[RadioCommand] = []
-        self._events: list[RadioEvent] = []
+        # An interrupt can leave a `threading.Condition` locked, but no `SimpleQueue`.
+        self._commands, self._events = SimpleQueue[RadioCommand](), SimpleQueue[RadioEvent]()
         self._error: Exception | None = None
         self._is_open, self._warning_at = True, clock.get_time() + _SILENCE_WARNING_S
         self._thread = threading.Thread(target=self._run_transceiver, name="radio", daemon=True)
@@ -191,10 +191,12 @@ class DirectRadio:
         stack.callback(self._stop_thread)
 
     def exchange_radio(self, commands: list[RadioCommand]) -> list[RadioEvent]:
-        with self._condition:
-            self._commands += commands
-            self._condition.wait_for(lambda: self._events, self._transceiver.interval_s)
-            events, self._events = self._events, []
+        for command in commands:
+            self._commands.put(command)
+        events: list[RadioEvent] = []
+        with suppress(Empty):
+            events.append(self._events.get(timeout=self._transceiver.interval_s))
+        events += [self._events.get() for _ in range(self._events.qsize())]
         if self._error:
             raise self._error
         if self._transceiver.has_received:
@@ -216,13 +218,9 @@ class DirectRadio:
     def _run_transceiver(self) -> None:
         try:
             while self._is_open:
-                with self._condition:
-                    commands, self._commands = self._commands, []
-                    held_count = len(self._events)
-                if events := self._transceiver.run_interval(commands, held_count):
-                    with self._condition:
-                        self._events += events
-                        self._condition.notify()
+                commands = [self._commands.get() for _ in range(self._commands.qsize())]
+                for event in self._transceiver.run_interval(commands, self._events.qsize()):
+                    self._events.put(event)
         except Exception as error:
             self._error = error
 
