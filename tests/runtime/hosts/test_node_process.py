@@ -67,3 +67,16 @@ def test_driver_in_the_planned_launch_follows_the_same_rule(tmp_path, start_time
                 tmp_path, name, Driver(start_s, [ReceivedFrame(encode_beacon(plan, beacon), 1)])
             )
     assert directory.read_final_telemetry(name)[-1].status["pose"]["is_verified"] == is_verified
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a late first boot equals a restart on a wiped disk"
+)
+def test_late_scout_with_drifting_odometry_is_no_restart(tmp_path):
+    world = build_small_world("faults=[]", "duration_s=60", "sensor.pose_drift_m=0.02")
+    plan = world.create_mission_plan(bytes(32))
+    RunDirectory(tmp_path).create(world.scenario, plan)
+    mission = Mission(world, plan, tmp_path, DEFAULT_OPTIONS)
+    host = NodeProcess(mission, plan.scout_ids[0], 12, "late", lambda: 0.0, False)._host
+    host.run_until(15)
+    assert host.node._context.platform.pose_state is PoseState.VERIFIED
