@@ -185,3 +185,12 @@ def test_further_sortie_flies_with_a_clean_audit(site_directory):
     assert (audit.violations, audit.archive_count) == ([], 6)
     assert audit.acknowledged_count > 290
     assert replay_run(site_directory).mismatches == []
+
+
+def test_further_sortie_refuses_a_foreign_archive_and_leaves_it_unchanged(site_directory):
+    """The checksums cover the mission and the sortie alike."""
+    path = site_directory / "nodes/tablet/node.archive-1"
+    path.write_bytes(expected := path.with_suffix(".archive").read_bytes())
+    with pytest.raises(ScenarioError, match=r"archive of sortie 1 in .* is of another mission"):
+        prepare_sortie(site_directory)
+    assert path.read_bytes() == expected

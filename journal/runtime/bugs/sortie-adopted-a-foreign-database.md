@@ -6,8 +6,8 @@
 
 **Cause.** Both opened the database without the check that a node makes.
 
-**Fix.** `sortie`, `view` and `export` make that check. Its message names only the database: it had advised moving the directory, which holds the only archives.
+**Fix.** `sortie`, `view` and `export` make that check. Its message names only the database: it had advised moving the directory, which holds the only archives. `sortie` also refuses an archive without any segment whose first four frames are well formed but fail their checksums; it had called that damaged, and appended to it.
 
-**Cost.** None.
+**Cost.** `sortie` reads the archives up to twice more.
 
 **Test.** `tests/cli/test_sortie_handover.py`.

@@ -44,6 +44,10 @@ class Archive:
                 self._index_segment(_DECODER.decode(frame.change.record))
         self.has_unreadable_bytes |= offset != self.size_bytes
 
+    def is_foreign(self) -> bool:
+        """Return whether the file is whole, but of another mission or sortie."""
+        return not self.segments and self._frames.starts_with_foreign_frames()
+
     def add_segment(self, segment: Segment) -> None:
         self.add_segments([segment])
 

@@ -25,6 +25,7 @@ _FIELDS: Final = struct.Struct("<IIBI")
 HEADER_BYTES: Final = _PREFIX.size + _FIELDS.size
 _FIRST_FLAG: Final = 1
 LAST_FLAG: Final = 2
+_FOREIGN_FRAME_COUNT: Final = 4
 
 
 class Change(msgspec.Struct, frozen=True, array_like=True):
@@ -79,6 +80,17 @@ class RedoFile:
             else:
                 index = reader.read(offset + 1, BUFFER_BYTES // 8).find(_MAGIC)
                 offset += 1 + index if index >= 0 else BUFFER_BYTES // 8
+
+    def starts_with_foreign_frames(self) -> bool:
+        """Damage that spares the framing of several frames in a row spares one of them whole."""
+        reader, offset = _BufferedReader(self.file), 0
+        for _ in range(_FOREIGN_FRAME_COUNT):
+            header = reader.read(offset, HEADER_BYTES)
+            is_framed = len(header) == HEADER_BYTES and header.startswith(_MAGIC)
+            if not is_framed or self._read_frame(reader, offset, header):
+                return False
+            offset += HEADER_BYTES + _FIELDS.unpack_from(header, _PREFIX.size)[-1]
+        return True
 
     def _read_frame(self, reader: "_BufferedReader", offset: int, header: bytes) -> Frame | None:
         magic, checksum = _PREFIX.unpack_from(header)

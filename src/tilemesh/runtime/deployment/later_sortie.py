@@ -217,6 +217,7 @@ class SiteDirectory:
                 if sortie_count != self.sortie_count or has_committed_update(directory.path):
                     raise ScenarioError(f"another command has added a sortie to {directory.path}")
                 check_node_files(directory, self.plan, tablet_ids)
+                self._check_archives()
                 yield
         except (OSError, sqlite3.Error) as error:
             raise ScenarioError(f"cannot prepare {directory.path}: {error}") from error
@@ -228,6 +229,16 @@ class SiteDirectory:
 
     def _open_clock(self, source: RunDirectory) -> SiteClock:
         return SiteClock(source, source.read_current_plan(), self._config.speed)
+
+    def _check_archives(self) -> None:
+        for path in map(self._get_tablet_path, self._tablet_files):
+            history = open_history(path, self.plan)
+            for sortie in history.plans:
+                if history.open_archive(sortie).is_foreign():
+                    raise ScenarioError(
+                        f"the archive of sortie {sortie} in {path.parent} is of another mission "
+                        "or sortie. Move it elsewhere, and add the right one with --gather"
+                    )
 
     def _check_unflown(self) -> None:
         for node_id in self._tablet_files:
