@@ -8,5 +8,8 @@ Only the present archive was verified, an unreadable record made its reader skip
 One reader now verifies a record against the [manifest](../decisions/manifest.md), rebuilds it, or lists it as missing. A running tablet verifies all its files in turn. `sortie` reads landed disks and other
 tablets' directories, and asks before it goes on without something. `replay` fails on damage, and the status lists missing sorties and tiles.
 
+An independent test of this fix found a regression: one flipped bit in a landed disk's schema ended `sortie` with a `UnicodeDecodeError`, which SQLite raises when its message quotes that text. Such a disk is now skipped with a
+warning; `test_damaged_schema_on_a_landed_disk_does_not_stop_a_further_sortie` shows it.
+
 Tests: `tests/missions/test_checkpoint_loss.py`, from `test_running_tablet_repairs_its_checkpoint_and_its_earlier_archive` on, and `test_further_sortie_asks_before_it_omits_deltas` in
 `tests/compatibility/test_released_incident.py`.
