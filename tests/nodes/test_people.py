@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -197,7 +198,7 @@ def test_person_whom_only_a_replica_has_seen_outlasts_a_wipe_after_the_receipt(s
 
 
 def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swarm):
-    swarm, refused = start_swarm(*THERMAL_OVERRIDES), {}
+    swarm, refused, delivered_cells = start_swarm(*THERMAL_OVERRIDES), {}, Counter()
 
     def refuse_first_submit(envelope):
         """Each scout's first delta of a tile with either of them is refused."""
@@ -206,6 +207,7 @@ def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swa
             return True
         key = envelope.source, submit.tile, bool(findings.reports)
         if refused.setdefault(key, submit).delta_id != submit.delta_id:
+            delivered_cells[submit.tile] |= findings.searched_cells
             return True
         outcome = Outcome(submit.delta_id, Status.STALE_BASE, submit.base_version)
         pending_outcomes.append((envelope.destination, envelope.source, outcome))
@@ -221,10 +223,13 @@ def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swa
     assert len(reports) >= FIGURE_COUNT
     assert len(reports - logged_reports) < len(reports) / 2  # A tile keeps three of each person.
     assert all(any(math.dist(r.position, o.position) < 1 for o in logged_reports) for r in reports)
-    held = {view.tile: read_findings(view.data) for view in swarm.read_tablet_views()}
+    shown_cells = Counter()
+    for view in swarm.read_tablet_views():  # A later retraction voids the search of its columns.
+        shown_cells[view.tile] |= read_findings(view.data).searched_cells
     for submit in refused.values():
         cells = read_findings(submit.payload).searched_cells
-        assert (cells & ~held[submit.tile].searched_cells).bit_count() < 8
+        assert not cells & ~delivered_cells[submit.tile]
+        assert (cells & ~shown_cells[submit.tile]).bit_count() < 8
     assert any(submit.sample_count for submit in refused.values())
 
 

@@ -47,3 +47,10 @@ Roofs last and leaving sooner took one building from 37% to 48% at 130 s, and an
 - **Failed: `DROP` for a lone gap.** Floor between two kerbs, and the foot of a ramp, look like one: 63 pixels were red in six buildings with no drop near them.
 - **The foot of a ramp** lies below both references. A fixed correction made the ratio invalid on slopes (1.4 instead of 1), so it follows the spread of the pairs.
 - **Not built:** summing the evidence of several scouts. It is still the largest gain that remains, and needs a new section in deltas and views.
+
+## Effects on other flights
+
+- Scouts verified a small hall until 198 s instead of 150 s, since the least utility at which they stay had not followed the new scale. At 2 instead of 0.1, they rest at 142 s.
+- Pages start anew after 200 s instead of 120 s, which is when many scouts only begin to verify. In a replay, that gave 6% more pixels, and 15% more squares of four.
+- Two tests had assumed one flight's details. The page's test tapped at 25 s on a target that was not yet mapped; it now taps once there is a route, and keeps its 60 s from the tap.
+  The test of refused findings allowed 7 searched cells to be missing from the last view, and a later retraction voided 17. It now requires every cell in a later delta, and all but 7 in some view.

@@ -35,6 +35,16 @@ def wait_for_label(tablet, label):
     wait_until(lambda: label in tablet.page.evaluate("drawnTexts"))
 
 
+def advance_until_routed(swarm, tablet):
+    """Fly to `START_S`, and on until the map has a route to `TARGET`. Return that time."""
+    query = f"route?floor=0&x={TARGET[0]}&y={TARGET[1]}"
+    advance_mission(swarm, tablet, max(swarm.t, START_S))
+    while tablet.fetch_json(query)["reason"]:
+        assert swarm.t < 2 * START_S, f"no route to {TARGET} at {swarm.t} s"
+        advance_mission(swarm, tablet, swarm.t + 1)
+    return swarm.t
+
+
 def request_route(tablet):
     record_labels(tablet)
     tablet.press_button("Route")
@@ -43,7 +53,7 @@ def request_route(tablet):
 
 
 def test_one_tap_verifies_a_route_on_one_floor_within_60_s(swarm, tablet):
-    advance_mission(swarm, tablet, START_S)
+    start_s = advance_until_routed(swarm, tablet)
     panel = request_route(tablet)
     expect(panel).to_contain_text("Not verified for")
     wait_for_label(tablet, "Not verified")
@@ -53,7 +63,7 @@ def test_one_tap_verifies_a_route_on_one_floor_within_60_s(swarm, tablet):
     assert region["verifies_floor"]
     assert region["tiles"] == tablet.read_state("state.route.unverified_tiles")
     wait_until(lambda: swarm.priority_requests[0] == region["tiles"])
-    advance_mission(swarm, tablet, START_S + 60)
+    advance_mission(swarm, tablet, start_s + 60)
     expect(panel).to_contain_text("Verified route")
     expect(tablet.page.locator("body")).to_contain_text("no search for people")
     position = tablet.read_state("state.route.points.at(-1)")
@@ -66,7 +76,7 @@ def test_one_tap_verifies_a_route_on_one_floor_within_60_s(swarm, tablet):
 
 def test_line_shows_a_hazard_on_a_phone(swarm, open_page):
     tablet = open_page(swarm.endpoint.url, PHONE_PORTRAIT)
-    advance_mission(swarm, tablet, max(swarm.t, START_S))
+    advance_until_routed(swarm, tablet)
     request_route(tablet)
     wait_for_label(tablet, "Target")
     marker = {"floor": 0, "position": TARGET, "kind": "hazard", "text": ""}
@@ -101,7 +111,7 @@ def test_card_says_what_may_not_fit_and_what_scouts_cannot_verify(swarm, tablet)
         keys = {"is_verified": False, "unverified_stretches": [stretch], "unverifiable_m": 4}
         request.fulfill(json=route | keys | {"tightest": tightest, "unverified_tiles": [0]})
 
-    advance_mission(swarm, tablet, max(swarm.t, START_S))
+    advance_until_routed(swarm, tablet)
     tablet.page.route("**/api/route?*", narrow_route)
     tablet.context.request.put(f"{tablet.url}api/verification-request", data={"tiles": [0]})
     panel = request_route(tablet)

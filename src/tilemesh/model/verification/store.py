@@ -34,7 +34,7 @@ _MAX_TARGET_COUNT: Final = 96
 _TARGET_HEIGHTS_M: Final = (0.5, 2.6)
 _TARGET_FRAME_COUNT: Final = 8
 _MIN_PAGE_RETURN_COUNT: Final = 10
-_MAX_PAGE_AGE_S: Final = 120.0
+_MAX_PAGE_AGE_S: Final = 200.0
 """Then a page starts anew, so that its verdicts can overrule those of that time."""
 _MIN_EVICTION_AGE_S: Final = 1.0
 _RETENTION_S: Final = 40.0
