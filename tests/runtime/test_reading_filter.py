@@ -35,7 +35,7 @@ def test_thermal_image_of_any_type_becomes_degrees_with_gaps(plan):
 def test_image_that_is_no_grid_of_degrees_celsius_is_dropped(plan, image):
     frame, invalid_count = filter_fields(plan, thermal=image)
     assert (frame.thermal, invalid_count) == (None, 1)
-    assert frame.depth is FRAME.depth
+    assert np.array_equal(frame.depth, FRAME.depth)
 
 
 @pytest.mark.parametrize(
