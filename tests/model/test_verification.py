@@ -230,6 +230,13 @@ def test_floor_that_is_seen_from_below_or_from_afar_is_not_verified():
     assert not mark_ever_verified(DECK, 0, radii_m=(7.7, 8)).any()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pits assume a depth noise of 1%")
+def test_solid_floor_is_no_drop_with_a_depth_noise_of_2_percent(monkeypatch):
+    monkeypatch.setitem(DIRTY, "depth_noise", 0.02)
+    *_, values = fly_around(DECK, 0)
+    assert not (values == Verdict.DROP).any()
+
+
 def test_camera_at_rest_sweeps_nothing():
     store = VerificationStore(GRID)
     frames = render_frames(DECK, [(2, 2, 2.3)] * 40, frame_count=1, pitches=(-1.2,), pose_noise_m=0)

@@ -9,6 +9,7 @@ from testbed.viewer.box_maps import FLOORS, BoxMap
 from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.viewer.archive import Snapshot
 from tilemesh.viewer.findings.catalog import FindingCatalog
+from tilemesh.viewer.floor_plan import Space
 
 
 def create_catalog(building):
@@ -78,3 +79,15 @@ def test_growing_void_keeps_its_id_and_another_tablet_accepts_that_id():
     assert np.subtract(grown.finding.position, first.finding.position)[0] > 1.5
     assert grown.finding.id == first.finding.id != other.finding.id
     assert first.finding.id in other.ids
+
+
+def test_void_under_a_slab_that_a_ramp_leads_onto_is_listed():
+    building = BoxMap(openings=[(0, 0, 12, 12)])
+    building.add_box((2, 4, 1.2), (6, 7, 1.35))
+    for step in range(5):
+        building.add_box((6 + step / 2, 4, 0), (6.5 + step / 2, 7, 1.15 - 0.2 * step))
+    assert building.get_space(0, 4, 5.5) == Space.SLOPE
+    (void,) = list_findings(building)
+    assert void.size_m == pytest.approx((4, 3, 0.8), abs=0.3)
+    assert void.position[2] < 0.3
+    assert "No way in" not in void.summary

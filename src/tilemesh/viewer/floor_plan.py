@@ -110,6 +110,8 @@ class FloorPlan:
     """Height above the walkable surface of the faces beside the pixel's probe line, or 0."""
     verdicts: NDArray[np.uint8]
     """The `Verdict` on the walkable surface; `UNVERIFIED` where there is none."""
+    void_headroom_m: NDArray[np.float32]
+    """A lower bound of the open height over level floor that lies under a slope; else 0."""
 
     @property
     def is_verified(self) -> NDArray[np.bool_]:
@@ -168,8 +170,11 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     elevation, headroom, obstacle = heights
     _classify_off_level_surfaces(spaces, elevation)
     # Its occupied cells add to a run, so one free cell under an obstacle can be a crawl space.
-    void_spaces, void_heights = probe_pixels(cell_m, spaces == Space.BLOCKED)
+    void_spaces, void_heights = probe_pixels(cell_m, np.isin(spaces, (Space.BLOCKED, Space.SLOPE)))
     is_void = (void_spaces == Space.LOW) & mark_level_pixels(void_heights[0])
+    is_covered_void = is_void & (spaces == Space.SLOPE) & (elevation > void_heights[1])
+    void_headroom = np.where(is_covered_void, (void_heights[1] - HEADROOM_ERROR_M).clip(0.1), 0)
+    is_void &= spaces == Space.BLOCKED
     spaces[is_void], heights[:, is_void] = Space.LOW, void_heights[:, is_void]
     is_parapet = (spaces == Space.HOLE) & _mark_walls(cells, crossings, level, cell_m)
     layer_verdicts = volume.compute_verdicts(window)
@@ -193,7 +198,14 @@ def compute_floor_plan(volume: Volume, floor: Floor) -> FloorPlan:
     elevation, headroom, obstacle = np.where(is_walkable, heights, 0).astype(np.float32)
     verdicts[~is_walkable] = Verdict.UNVERIFIED
     return FloorPlan(
-        floor, cell_m / PIXELS_PER_CELL, spaces, elevation, headroom, obstacle, verdicts
+        floor,
+        cell_m / PIXELS_PER_CELL,
+        spaces,
+        elevation,
+        headroom,
+        obstacle,
+        verdicts,
+        void_headroom,
     )
 
 

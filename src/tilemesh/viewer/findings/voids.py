@@ -14,7 +14,13 @@ from scipy import ndimage
 
 from tilemesh.protocol.geometry import CELL_UNKNOWN, TileGrid, Vector
 from tilemesh.viewer.findings.records import Finding, VoidEvidence, format_location
-from tilemesh.viewer.floor_plan import FloorPlan, Space, mark_level_pixels, mark_walkable
+from tilemesh.viewer.floor_plan import (
+    MAX_RISER_M,
+    FloorPlan,
+    Space,
+    mark_level_pixels,
+    mark_walkable,
+)
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.unseen_spaces import Cells, get_floor_layers
 
@@ -58,14 +64,17 @@ def find_low_spaces(grid: TileGrid, plan: FloorPlan, is_searched: _Mask) -> Iter
     )
     is_low = (plan.spaces == Space.LOW) & (plan.headroom_m < _MAX_HEADROOM_M)
     is_low &= is_covered | mark_level_pixels(plan.elevation_m)
+    is_under_slope = (plan.void_headroom_m > 0) & (plan.void_headroom_m < _MAX_HEADROOM_M) & ~is_low
+    headroom_m = np.where(is_under_slope, plan.void_headroom_m, plan.headroom_m)
+    elevation_m, is_low = np.where(is_under_slope, 0, plan.elevation_m), is_low | is_under_slope
     is_low = ndimage.binary_opening(is_low, np.ones(2 * [math.ceil(_MIN_WIDTH_M / pixel_m)], bool))
     labels = ndimage.label(ndimage.maximum_filter(is_low, 1 + math.ceil(_GAP_M / pixel_m)))[0]
     for pixels in ndimage.value_indices(labels * is_low, ignore_value=0).values():
         if (area_m2 := len(pixels[0]) * pixel_m**2) < _MIN_AREA_M2:
             continue
         points = grid.origin[:2] + (np.column_stack(pixels) + 0.5) * pixel_m
-        heights_m, index = plan.headroom_m[pixels], _find_central_index(points)
-        position = _round_vector(*points[index], floor.level_m + plan.elevation_m[pixels][index])
+        heights_m, index = headroom_m[pixels], _find_central_index(points)
+        position = _round_vector(*points[index], floor.level_m + elevation_m[pixels][index])
         size_m = _round_vector(*_measure_sides(points, pixel_m), heights_m.max())
         share = round(float(is_searched[pixels].mean()), 2)
         volume_m3 = round(float(heights_m.sum()) * pixel_m**2, 1)
@@ -124,6 +133,10 @@ def _create_finding(
 ) -> Finding:
     label = format_location("V" if evidence.space == "low" else "U", plan.floor.index, position)
     is_passable = mark_walkable(plan.spaces)
+    if position[2] - plan.floor.level_m < MAX_RISER_M:  # The way leads under a slab, not onto it.
+        is_passable = is_passable & (plan.elevation_m < 2 * MAX_RISER_M) | (
+            plan.void_headroom_m > 0
+        )
     if evidence.space == "unseen":
         is_passable |= plan.spaces == Space.UNKNOWN
     approach = _find_approach(grid, plan, position, is_passable)
