@@ -67,6 +67,7 @@ def test_sealed_room_within_3_m_of_a_low_space_is_listed_at_its_height(origin_z,
     building.erase_box((6 + distance_m, 4, 0.5), (7.5 + distance_m, 6, 2.5))
     _, unseen = list_findings(building)
     assert unseen.position == pytest.approx((6.75 + distance_m, 5, 0.75), abs=0.3)
+    assert "No way in is mapped" in unseen.summary
 
 
 def test_growing_void_keeps_its_id_and_another_tablet_accepts_that_id():

@@ -213,6 +213,12 @@ def add_bottomless_holes(
     verdicts[_mark_bottomless_holes(cells, crossings, level, cell_m), 0] = Verdict.DROP
 
 
+def measure_lowest_level(crossings: NDArray[np.uint8]) -> float:
+    """Return the median height of the surface in the grid's lowest layer, or infinity."""
+    codes = crossings[:, :, 0, FLOOR][crossings[:, :, 0, IS_UNDERSIDE] == 0]
+    return float(np.median(codes[codes > 0]) - 1) / CROSSING_STEPS if codes.any() else math.inf
+
+
 def _mark_bottomless_holes(
     cells: NDArray[np.uint8], crossings: NDArray[np.uint8], level: float, cell_m: float
 ) -> NDArray[np.bool_]:

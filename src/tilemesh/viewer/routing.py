@@ -16,7 +16,7 @@ from scipy.spatial import KDTree
 
 from tilemesh.model.verification.layer import LAYER_BIAS_CELLS, STOOPED_HEADROOM_M, Verdict
 from tilemesh.protocol.geometry import Vector
-from tilemesh.viewer.drops import add_bottomless_holes, open_shafts
+from tilemesh.viewer.drops import add_bottomless_holes, measure_lowest_level, open_shafts
 from tilemesh.viewer.floor_plan import (
     HEADROOM_ERROR_M,
     UNEVEN_ERROR_M,
@@ -213,6 +213,8 @@ class RoutePlanner:
         if is_walking:
             self._height_offset_m = 0.0
             level = (ground_level_m - self._grid.origin[2]) / cell_m
+            if 1 <= level < math.inf:  # A deck may lie under the lowest floor.
+                level = measure_lowest_level(crossings)
             add_bottomless_holes(layer_verdicts, cells, crossings, level, cell_m)
             verdicts = find_verdicts(layer_verdicts, graph.floors / cell_m, cell_m)
             is_low, headrooms = verdicts == Verdict.LOW, graph.headrooms

@@ -7,12 +7,17 @@ from contextlib import closing
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect
 
 from testbed.browser import PHONE_PORTRAIT, TILEMESH, serve_finished_run
 from testbed.viewer.box_maps import BoxMap
 from testbed.viewer.clients import create_client
 from testbed.viewer.sortie_records import HOLES, STAIRS, STARTS_S, create_sortie_record
+from tilemesh.nodes.floor_times import StoreyTimes, list_numbers
+from tilemesh.nodes.tablet.store import TabletStore
+from tilemesh.nodes.tablet.tile_times import TileTimes
+from tilemesh.nodes.tile_blocks import NO_SURFACE
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.stairs import find_stairs
 from tilemesh.viewer.time_text import format_clock, format_duration
@@ -72,6 +77,23 @@ def test_tiles_that_the_earlier_sortie_did_not_see_are_not_compared(run):
     assert len(second["floors"][1]["uncompared_tiles"]) == second["floors"][1]["tile_count"]
     assert [change["may_be_older"] for change in second["changes"]] == [True]
     assert not any(change["may_be_older"] for change in first["changes"])
+
+
+def test_tiles_that_two_later_sorties_saw_are_compared(run, tmp_path):
+    directory = RunDirectory(shutil.copytree(run, tmp_path / "run"))
+    with closing(sqlite3.connect(directory.get_database_path("tablet"))) as database, database:
+        store = TabletStore(database)
+        grid, status = store.read_layout().grid, store.read_status()
+        times, t = TileTimes(grid.tile_count, status), STARTS_S[2] + 90
+        for tile, old_times_s in enumerate(times.compute_observation_times().T):
+            storeys = (StoreyTimes(NO_SURFACE if s == NO_SURFACE else t, ()) for s in old_times_s)
+            times.record_observation(t, tile, [n for s in storeys for n in list_numbers(s)])
+        store.append_status(replace(status, t=t, tile_times=times.encode()))
+    floor = create_client(directory.path).get("/api/comparison?since_sortie=1").json()["floors"][1]
+    assert 0 < len(floor["uncompared_tiles"]) < floor["tile_count"]
+    assert all(
+        grid.get_tile_origin(tile)[0] > HOLES[1][2] + 2 for tile in floor["uncompared_tiles"]
+    )
 
 
 def test_tablet_that_missed_the_end_of_a_sortie_counts_none_of_its_sightings(run, tmp_path):

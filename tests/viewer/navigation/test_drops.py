@@ -111,7 +111,8 @@ def test_hole_in_a_floor_at_the_bottom_of_the_grid_is_red(size_m, has_edge, spac
     assert (plan.spaces[hole] == space).all()
 
 
-def test_route_beside_a_red_hole_at_the_bottom_of_the_grid_is_flagged():
+@pytest.mark.parametrize("ground_level_m", [0.15, 3.15], ids=["floor", "sunken deck"])
+def test_route_beside_a_red_hole_at_the_bottom_of_the_grid_is_flagged(ground_level_m):
     building = BoxMap(origin_z=-0.25)
     building.volume.crossings[20:22, 20:22, 0] = 0
     for u in (5, 5.25):
@@ -121,7 +122,8 @@ def test_route_beside_a_red_hole_at_the_bottom_of_the_grid_is_flagged():
     building.add_box((4, 6, 0.3), (7, 12, 2.9))
     plan = compute_floor_plan(building.volume, Floor(0, 0.15, 3.0, range(0)))
     assert (plan.spaces[20:22, 20:22] == Space.HOLE).all()
-    route = RoutePlanner(building.volume, PERSON, 0.15).find_route(ENTRANCE, plan, 10, 6, {})
+    planner = RoutePlanner(building.volume, PERSON, ground_level_m)
+    route = planner.find_route(ENTRANCE, plan, 10, 6, {})
     assert route.drop_stretches
 
 

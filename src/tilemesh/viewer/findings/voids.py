@@ -140,9 +140,11 @@ def _create_finding(
     if evidence.space == "unseen":
         is_passable |= plan.spaces == Space.UNKNOWN
     approach = _find_approach(grid, plan, position, is_passable)
-    if approach is None:
-        approach = _find_approach(grid, plan, position, np.ones_like(is_passable)) or position
+    if approach is None or evidence.space == "unseen":  # Unknown pixels may hold a wall.
         summary += " No way in is mapped: its route may end behind a wall."
+    approach = (
+        approach or _find_approach(grid, plan, position, np.ones_like(is_passable)) or position
+    )
     arguments = plan.floor.index, position, approach, summary, evidence
     return Finding(derive_void_id(label), label, "void", *arguments, size_m=size_m)
 
