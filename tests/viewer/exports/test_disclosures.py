@@ -167,6 +167,9 @@ def test_tablet_that_cannot_store_its_restart_says_what_it_may_lack(run_director
 
 
 def test_flown_disk_without_telemetry_is_no_launch_disk(run_directory, tmp_path):
+    """The tablet's last record is from the last second of the flight, or from its drain."""
+    export_map(run_directory, tmp_path / "expected.ply")
     (run_directory / "configs").mkdir()
     export_map(run_directory, tmp_path / "map.ply")
-    assert float(read_ply_comments(tmp_path / "map.ply")["mission_time_s"]) > 99
+    expected, actual = (read_ply_comments(tmp_path / name) for name in ("expected.ply", "map.ply"))
+    assert float(actual["mission_time_s"]) == float(expected["mission_time_s"]) >= 99
