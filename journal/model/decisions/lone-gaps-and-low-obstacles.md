@@ -54,3 +54,19 @@ Roofs last and leaving sooner took one building from 37% to 48% at 130 s, and an
 - Pages start anew after 200 s instead of 120 s, which is when many scouts only begin to verify. In a replay, that gave 6% more pixels, and 15% more squares of four.
 - Two tests had assumed one flight's details. The page's test tapped at 25 s on a target that was not yet mapped; it now taps once there is a route, and keeps its 60 s from the tap.
   The test of refused findings allowed 7 searched cells to be missing from the last view, and a later retraction voided 17. It now requires every cell in a later delta, and all but 7 in some view.
+
+## Results
+
+`benchmarks.map_safety --first-seed 7000 --rod-count 2 --low-hazards`, on seeds that no rule was tuned on. Time allowed 52 of 100 buildings. They were flown before the first two changes of the last section.
+
+| | At 70 s | At the end |
+|---|---|---|
+| Verified pixels | 25,162 | 89,692 |
+| Over a drop or beside one, obstructed, or on mapped debris | 0 | 0 |
+| With a step or a low bar | 2 | 1 |
+| Routes; wholly verified; with an unsafe verified stretch | 1,402; 7; 0 | 1,473; 84; 0 |
+| True floor that is verified | 8% | 31% |
+
+**Both goals are missed.** One of the two pixels holds the tip of a tilted slab in its corner; the other was unverified again by the end. In ten further buildings (seeds 106 to 115) with the final code,
+one pixel of mapped debris stayed verified. There, the mean verified share fell from 34.7% to 29.7% at the end, and from 23.5% to 15.6% at 100 s, where the goal was a tenth.
+`field-demo` was not measured again; it had 41 to 48% a minute after its map was usable.
