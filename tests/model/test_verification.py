@@ -87,10 +87,17 @@ def test_narrow_kerb_or_low_bar_is_never_verified(width_m, bottom_m, top_m, seed
     assert is_verified.mean() > 0.5
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_short_rod_is_never_verified(seed):
+ONE_RAY = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a single return above the floor may be an outlier"
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "height_m"), [*((seed, 0.2) for seed in range(6)), pytest.param(0, 0.1, marks=ONE_RAY)]
+)
+def test_short_rod_is_never_verified(seed, height_m):
     x, y = np.random.default_rng(seed).uniform(1, 3, 2)
-    rod = create_box((x, x + 0.02), (y, y + 0.02), (FLOOR_M, FLOOR_M + 0.2))
+    rod = create_box((x, x + 0.02), (y, y + 0.02), (FLOOR_M, FLOOR_M + height_m))
     is_verified = mark_ever_verified(DECK + rod, seed)
     assert not is_verified[np.ix_(mark_overlap(x, x + 0.02), mark_overlap(y, y + 0.02))].any()
 

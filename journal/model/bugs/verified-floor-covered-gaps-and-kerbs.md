@@ -8,3 +8,5 @@
 
 **Tests:** in `tests/model/test_verification.py`, `test_lone_gap_of_15_cm_is_never_verified`, `test_narrow_kerb_or_low_bar_is_never_verified`, `test_short_rod_is_never_verified` and
 `test_lone_gap_or_low_bar_overrules_the_verdict_of_another_scout`.
+
+**Open.** An upright stub of 20 mm and 0.1 m was verified at some time in 9 of 10 scenes; one of 0.2 m in none of 6. It gives one return at most, like an outlier. That case of `test_short_rod_is_never_verified` is an expected failure.
