@@ -16,4 +16,4 @@
 
 **What remains.** A bridge that starts beside a rolled-back tablet has nothing newer to keep.
 
-**Tests.** `tests/viewer/exports/test_bridge_faults.py`. The test of a deletion during the server's outage now omits the removal from its first round itself, since a partial answer no longer hides a known deletion.
+**Tests.** `tests/viewer/exports/test_bridge_faults.py`. The test of a deletion during the server's outage has one round instead of two, since a partial answer no longer hides a known deletion. That a partial answer removes nothing by omission is now in the test of a rollback.

@@ -11,3 +11,5 @@
 **Test.** `test_poses_in_another_unit_are_not_taken_for_other_axes` in `tests/world/recording/test_inference.py`. Centimetres and inches failed before.
 
 **What failed.** Giving those units to the search for a time offset too made it find 0.9 s on a straight track with exact poses.
+A second test then found noisy world-to-camera poses on a sideways pass misread: the documented convention tied at another unit, and was then accepted in metres.
+So such a convention now stands only if it contradicts metres, which leads to the refusal.

@@ -66,11 +66,11 @@ def test_deletion_during_an_outage_of_the_server_arrives_after_it(url, store, tm
     with serve_tak(tmp_path, port), closing(connection):
         subscriber = Subscriber(port)
         with closing(subscriber.socket):
-            items = reader.read_items()
-            connection.send_items({uid: item for uid, item in items.items() if item})
+            connection.send_items(items := reader.read_items())
             subscriber.wait_for_event("detail/contact[@callsign='Hazard 2, floor 0']")
-            assert not any(f"-{marker_id}-" in e.get("uid") for e in subscriber.list_events())
-            connection.send_items(items)
+            assert not any(
+                TEXT in e.findtext("detail/remarks", "") for e in subscriber.list_events()
+            )
             (uid,) = (uid for uid in items if uid.endswith(f"-marker-{marker_id}-0"))
             deletion = subscriber.wait_for_event(f"detail/link[@uid='{uid}']")
     assert deletion.find("detail/__forcedelete") is not None

@@ -259,3 +259,14 @@ def test_poses_are_interpolated_but_not_across_a_gap():
     poses = interpolate_poses(samples, np.array([0.03, 0.31, 1.0, 2.2]))
     assert poses[:, 0] == pytest.approx([1.03, 1.3, np.nan, np.nan], nan_ok=True)
     assert Rotation.from_quat(poses[0, 3:]).as_rotvec() == pytest.approx([0, 0, 0.03])
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_noisy_inverted_poses_are_not_taken_for_another_unit(tmp_path, seed):
+    positions = np.column_stack([np.linspace(1, 7, 60), np.full(60, 2), np.full(60, 1.2)])
+    rotations = Rotation.from_euler("ZY", [[1.57, 0.1]] * 60) * OPTICAL_AXES
+    translations = np.random.default_rng(seed).normal(-rotations.inv().apply(positions), 0.02)
+    capture = render_capture(positions, rotations)
+    capture = replace(capture, positions=translations, rotations=rotations.inv())
+    world = open_world(write_tum(tmp_path, capture) | {"depth_scale": 5000, "up_axis": "z"})
+    assert any("world-to-camera" in note for note in world.building.notes)

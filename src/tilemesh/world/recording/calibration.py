@@ -126,12 +126,18 @@ def calibrate_frames(frames: RecordedFrames, depth_scale: float | None) -> Recor
     pairs = select_pairs(frames, is_contiguous=False)
     scales, (min_scale, max_scale) = _list_scales(frames, pairs, depth_scale)
     known_scales = scales[:-1].tolist()
-    convention, _ = guess_convention(frames, depth_scale, _POSE_UNITS_M)
-    frames = convention.convert_frames(frames)
+    metric_scales = np.array([depth_scale] if depth_scale else known_scales)
     # The range extends to the scales that poses in millimetres would suggest.
     scales = np.append(np.geomspace(min_scale / 1000, max_scale, 140), scales)
-    near_pairs = select_pairs(frames, is_contiguous=True)
-    consistent_scales = _find_consistent_scales(frames, [pairs, near_pairs], scales)
+    # A convention that needs another unit stands only if it contradicts metres, and is refused.
+    guesses = (guess_convention(frames, depth_scale, units) for units in (_POSE_UNITS_M, ()))
+    posed_frames = frames
+    for convention in dict.fromkeys(convention for convention, _ in guesses):
+        frames = convention.convert_frames(posed_frames)
+        near_pairs = select_pairs(frames, is_contiguous=True)
+        consistent_scales = _find_consistent_scales(frames, [pairs, near_pairs], scales)
+        if (np.abs(np.log(consistent_scales[:, None] / metric_scales)) >= _SCALE_TOLERANCE).all():
+            break
     _check_agreement(frames, near_pairs, consistent_scales)
     depth_scale = _select_depth_scale(frames, depth_scale, known_scales, consistent_scales)
     if differences := convention.describe_differences():
