@@ -4,19 +4,37 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 
 ## Wrong answers and losses that remain
 
-1. **`incident` as real processes [failed the audit](testing/decisions/check-with-operators.md),** with two sorties, 240 s of radio time and a starved host. The last map lacked 57 of the first sortie's 361 acknowledged deltas.
-   All were in archives, but the second sortie closed before it had restored them. Its clients approved 42 recoveries; why those shards counted as stalled is not traced. The packaged radio time is unchecked.
-2. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md).** In `incident-demo`, their p90 stayed within 0.09 m until sortie 25, and then reached 0.23 m. The worst floor's precision fell from 99.8 to 97.2%.
-3. **Poses.** After 30 s, 3 of 238 turns of 5 degrees on `field`'s floors are unnoticed, and 22 of 238 steps of 0.3 m with 3 degrees. The radius covers what was written meanwhile only once the scout has matched again.
-   Bays that are turned or over 12 m away are not compared after a restart. About one scout in 60 of a later sortie stays 0.2 to 0.3 m off. See [pose steps](localization/decisions/pose-steps.md).
-4. **Moves.** Floor that has sunk by 0.1 m is 66% replaced; 5% stays at its old height, unverified, and 3% of its rim stays verified. A ledge withholds a verdict, but withdraws no earlier one.
-   Rubble that has moved by 0.15 to 0.2 m is drawn up to 0.11 m short. Walls hold "observed at T" for 85% only.
-5. **Unverified stretches of routes** cross a drop in 5 of 599 routes at 70 s, and in none of 654 at the end. The route's card says that they may.
-6. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a replica's rollback together with a tablet's silently loses a delta; this is reproduced. One more condition prevents it, but then 11 tests of permitted faults stall.
-   A lone survivor with a hole in its redo log and a damaged checkpoint lacks deltas, which is partly fixable. Both lie outside the fault model.
-7. **Incidents:** false patches at edges still accumulate over sorties, more slowly than before. A fault or the mission's end during a restoration fails the audit. On hardware, only `collect` reads landed drones' markers.
-   A sortie that issues over 1,000 numbers can repeat one of the next. One saved marker once ended [deleted with no recorded request](tablet/bugs/deletion-by-an-ambiguous-id.md); one possible cause is fixed, and neither is proven.
-8. **Clocks:** after every computer has restarted, only the tablet that resumed first says that its ages are unknown.
+1. **Verified floor** [misses about one gap of 0.15 m in 150](model/decisions/lone-gaps-and-low-obstacles.md), and the new rules cost 14% of the verified share at the end and 34% at 100 s. The aim was none, and a tenth.
+   52 new buildings were flown of 100: one pixel had a step, and no stretch was unsafe. A second test saw verified pixels on 7 to 9% of three kerbs with images of 160 and 320 pixels; not followed up.
+2. **A collapse can take a version that was read.** `experiments/apply_after_spread.patch` ends that on the leader at little cost; followers' reads remain. Worth finishing.
+3. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a replica's rollback together with a tablet's loses a delta. `experiments/epoch_after_tablet_restart.patch` is an attempt.
+   A refused delta after a recovery, and an earlier release's damaged disk, were not attempted.
+4. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md),** from about the 20th. After 30 s, 3 of 238 turns of 5 degrees and 22 of 238 steps of 0.3 m are [unnoticed](localization/decisions/pose-steps.md). Not attempted.
+5. **Routes:** [intact stairs close](tablet/bugs/stairs-close-as-evidence-arrives.md) where a tread is partly unseen; one fix failed. With 2% of depth noise, most sound floor is red.
+6. **Scouts drop evidence** at a handover, after some dropouts and with a sensor of 8 x 8. Not attempted.
+7. **Markers and people:** a retry on two tablets can change a number once. A late tablet gives a person a second number. A restored launch disk beside unreached holders hides markers. A marker's height is not compared with its floor.
+8. **Changes:** moves under 0.2 m, and false notices under drift. `change_recall` and false changes were not measured after the fixes. A wiped tablet takes the later shared time of a move.
+9. **Clocks:** a tablet that has run past an estimated launch makes the swarm skip its flight, and so does a `UdpRadio` with a fast clock.
+10. **People:** two within 1.5 m are one. A body under 5 K warmer than cold floor leaves it searched.
+
+No expected failure shows item 1's misses, walls that are older than their tile, the serial recall, or the wait after a long outage. For the last, backlogs of one and of three scouts drained in time on a small site.
+
+## Crashes and stalls that remain
+
+- With a radio time, a second tablet archives nothing while the map grows: 0 of 102 early deltas were acknowledged by 100 s on a small site. `incident` was not flown after the change to manifests.
+- Telemetry and views grow without a bound. Eight tablets on a large box exceed a replica's memory, and a nearly full flash hides the saved map.
+- A restarted tablet is back over three lossy hops in 4 to 8 s in the median, but [12% take up to 20 s](network/bugs/restarted-tablet-was-deaf.md). Its process needs about 9 CPU seconds before the page listens. No fault search checks this.
+- A tablet that starts on a failing disk exits, so it cannot order a landing. By the code, a relay with unflushed history forwards no order.
+- Real buildings that stay unusable, and the page under many browsers, were not attempted.
+- [`field` on three seeds](measurement/decisions/field-after-the-fixes.md) had a higher p99 of acknowledgements than the last release, and one took 205 s; not traced.
+
+## Leads of the last tests
+
+- Plans, launch records and `host_time.json` have no checksum. `replay` may pass with a tablet's archives deleted while replica disks remain.
+- The priority area's Undo and Clear have no precondition. The page's cache keys omit the error radii. `view` changes TAK's uids.
+- 17 of 93 routes crossed pixels that the plan shows as unknown. With `far_reading = "none"`, holes were announced in fragments.
+- The `rollback` fault seems not to restore an old `annotations.sqlite`.
+- Not tested on real processes: joined sorties with drones, ArduCopter's rules, a fallen slab's verification, and packed deltas after a recovery.
 
 ## The next gain on `field`
 
@@ -51,7 +69,7 @@ Most are single simulated runs.
 | Routing state 1.3 times | 1.44 times, before routes by position |
 | Real buildings within twice the planned flight plus 20 s | Duplex, house and tunnel pass on three seeds, and the garage on one. The fire station takes 80 s against 73, and the duplex with 8 drones up to 215 s against 165 |
 | No reachable space is left | A door at a corridor's end ranks 250th of 324 frontiers. Boxes of over 110,000 cells have only sectors |
-| 80% of `field-demo` verified; a route within 60 s | 41 to 48%, and 1 of 3 taps. One seed fell from 57 to 48%; not traced. Summing across scouts would reach at most 73% |
+| 80% of `field-demo` verified; a route within 60 s | Before the rules against lone gaps: 41 to 48%, and 1 of 3 taps. One seed fell from 57 to 48%; not traced. Summing across scouts would reach at most 73% |
 | Five tablets | They do not delay the first, but had only 70 to 77% of a tower at 200 s |
 | False changes under 1% of the floor | 1.2% in one of 29 sorties |
 | A resurvey 20% faster | 65 to 80 s, against 45 to 65 s. The pose match costs 15 s, and passages are not trusted unseen |
@@ -75,17 +93,19 @@ Most are single simulated runs.
 - In `field` as real processes with twelve further faults, one of 19,364 deltas had no outcome after 216 s. It was applied once, and its scout had flown three floors from a shard whose leader changed; not traced.
 - After half of the scouts are destroyed, the search for gaps is slow: one tower lacked 0.02 of its detail recall from 150 to 300 s. `field-demo` with a collapse at 25 s takes up to 105 s.
 - Most `field-demo` runs of `benchmarks.fault_missions failover` did not drain within 120 s; not traced. One sortie of two scouts wrote nothing: one collided, and the other never verified its pose.
-- A driver's scout that started 9 s late in a tiny building did not verify its pose within 30 s, although it read mapped tiles; not traced. No test covers a late driver, and `examples/site_mission.py` allows its processes only 5 s to start.
+- A driver's scout that started 9 s late in a tiny building did not verify its pose within 30 s, although it read mapped tiles; not traced.
 - If all scouts restart before the first write in a building of three floors or more, the map starts much later.
 - A shard that loses four first voters at once needs the operator, as does one that loses both other members while a third copy is made.
 - Joined scouts save nothing for about 90 s when their own replicas take over. A recall's wave is serial: 260 s on a tower.
-- Holders of the registers cannot be replaced while a round trip to them exceeds 5 s.
+- Replacing the registers' holders is tested up to a round trip of 7 s.
 
 ## Tests and manual
 
 - [The second reader's verdicts](testing/decisions/check-with-operators.md#second-reading) list the changed tests, and those that are weaker than they were.
 - **No second reader:** the product's changes to the explored share, the localizer's stalls, thin outliers and the confirmation of a later sortie's match. Nor has the independent checker's `two_live_copies`, which is weaker if all of a shard's disks are destroyed.
   With sorties, that checker reads no superseded or lost logs.
-- **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. The thin-hazard test needs four verified routes, and had 1, 2, 2 and 10 on other trajectories.
+- **Real time:** every test that uses it ran on a loaded host, but most only about three times, not ten. Four still have a window of wall time; see [the table](testing/bugs/tests-that-raced-the-wall-clock.md).
+- No [excuse of the checkers](testing/decisions/excuses-of-the-checkers.md) was removed. The bounds of unverified floor, and the restart with 16 x 12 pixels, are still weaker than they were. `--tall` was not searched again.
+- **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. The thin-hazard test needs four verified routes, and has had from 1 to 10 on other trajectories.
 - FastAPI 0.173, which `pip install` now selects, prints two deprecation warnings for `docs_url` and `redoc_url`. The lock file has 0.171.
 - The figures on the manual's pages for the model, localization, exploration, network and devices were measured when those parts last changed, not on the final code.

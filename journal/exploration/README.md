@@ -28,12 +28,13 @@ Where the drones fly.
 | [cut-off-outlasted-its-partition](bugs/cut-off-outlasted-its-partition.md) | "Cut off" outlasted a partition by more than 10 s |
 | [door-search-ended-early](bugs/door-search-ended-early.md) | Nobody looked for the second flat's door |
 | [drones-hit-bars-and-corners](bugs/drones-hit-bars-and-corners.md) | Exploring drones hit bars and furniture |
+| [gap-tasks-spent-the-reserve](bugs/gap-tasks-spent-the-reserve.md) | Tasks to gaps in the map spent the battery for the flight home |
 | [grounded-replicas-never-launched](bugs/grounded-replicas-never-launched.md) | Replicas that waited on the ground for their first waypoint never took off |
 | [groups-apart-behind-a-marginal-link](bugs/groups-apart-behind-a-marginal-link.md) | Groups of relays that share only a marginal link to the tablet stay apart |
 | [idle-after-outage](bugs/idle-after-outage.md) | After an outage, scouts stayed idle beside an unfinished map, and groups stayed cut off |
 | [narrow-way-had-no-frontier](bugs/narrow-way-had-no-frontier.md) | Rooms behind narrow doors and stairs stayed unseen |
 | [relay-climbed-on-without-an-uplink](bugs/relay-climbed-on-without-an-uplink.md) | A relay climbed on without an uplink until its sensor stopped |
-| [restart-beside-a-wall](bugs/restart-beside-a-wall.md) | A scout that restarted in flight flew into surface beside it |
 | [replicas-hit-or-missed-a-floor](bugs/replicas-hit-or-missed-a-floor.md) | Replicas hit a slab, or landed below their floor |
 | [replicas-stayed-at-the-entrance](bugs/replicas-stayed-at-the-entrance.md) | After a passing outage, replicas stayed at the entrance, and one floor held every copy |
+| [restart-beside-a-wall](bugs/restart-beside-a-wall.md) | A scout that restarted in flight flew into surface beside it |
 | [two-policies-alternated](bugs/two-policies-alternated.md) | Drones hovered at the edge of an open-sided garage |

@@ -19,6 +19,7 @@ Scoring, audits, baselines and reports.
 | [cost-of-the-fixes](decisions/cost-of-the-fixes.md) | Time and bytes before and after the fixes that are listed below |
 | [field-after-the-redesigns](decisions/field-after-the-redesigns.md) | `field` before and after the redesigns |
 | [time-breakdown](decisions/time-breakdown.md) | Where the time of the main job goes, by phase and machine |
+| [field-after-the-fixes](decisions/field-after-the-fixes.md) | `field` after the fixes of lost data, flight and verification |
 
 ## Bugs
 
@@ -32,8 +33,10 @@ Scoring, audits, baselines and reports.
 | [host-outage-scored-as-loss](bugs/host-outage-scored-as-loss.md) | A host's outage was scored as lost data, and blamed on the mesh |
 | [mesh-blamed-by-elimination](bugs/mesh-blamed-by-elimination.md) | The report blamed the mesh for whatever missed a threshold |
 | [one-hosts-directory-passed-for-a-run](bugs/one-hosts-directory-passed-for-a-run.md) | `replay` passed one host's directory, and `export` wrote its blank map |
+| [report-blamed-an-instant-and-idle-scouts](bugs/report-blamed-an-instant-and-idle-scouts.md) | The report blamed a wait of an instant, and did not name `duration_s` |
 | [report-counts-an-epoch-as-base-age](bugs/report-counts-an-epoch-as-base-age.md) | The report counted an epoch as a million versions of base age |
 | [report-denied-a-needed-recovery](bugs/report-denied-a-needed-recovery.md) | The report said "it needs no recovery" of a shard that only a recovery could restart |
+| [report-forgot-the-map-before-a-wipe](bugs/report-forgot-the-map-before-a-wipe.md) | The report forgot the map before a wipe, and named wrong causes |
 | [report-on-a-changed-mesh](bugs/report-on-a-changed-mesh.md) | `report` scored a run against a changed mesh |
 | [second-copy-kept-an-old-wal](bugs/second-copy-kept-an-old-wal.md) | A host that was copied back twice silently gave the map of the first copy |
 | [seen-surface-stays-unmapped](bugs/seen-surface-stays-unmapped.md) | Some surface that scouts saw never reaches the map |
@@ -41,4 +44,3 @@ Scoring, audits, baselines and reports.
 | [sweep-mixed-extensions](bugs/sweep-mixed-extensions.md) | A resumed sweep mixed two versions of an extension, and refused the first release's sweeps |
 | [sweep-mixed-inputs](bugs/sweep-mixed-inputs.md) | A resumed sweep mixed meshes, releases and scenarios, and repeated finished runs |
 | [verdict-on-an-incomplete-directory](bugs/verdict-on-an-incomplete-directory.md) | `audit` and `replay` gave a verdict on an incomplete directory |
-| [report-forgot-the-map-before-a-wipe](bugs/report-forgot-the-map-before-a-wipe.md) | The report forgot the map before a wipe, and named wrong causes |

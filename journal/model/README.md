@@ -20,6 +20,7 @@ Tiles, sampling, merging, coding and appearance.
 | [person-detector](decisions/person-detector.md) | Judge a warm object by a product of physical cues, summed over one pass |
 | [verified-floor](decisions/verified-floor.md) | Walkable floor takes positive evidence from raw returns |
 | [evidence-against-gaps](decisions/evidence-against-gaps.md) | Returns that sink below their neighbours show gratings, and verified floor keeps 0.5 m from any doubt |
+| [lone-gaps-and-low-obstacles](decisions/lone-gaps-and-low-obstacles.md) | A lone gap needs a likelihood ratio of its own, and close frames |
 
 ## Bugs
 
@@ -35,7 +36,10 @@ Tiles, sampling, merging, coding and appearance.
 | [full-tile-dropped-surface](bugs/full-tile-dropped-surface.md) | A full tile dropped acknowledged surface |
 | [late-retraction-stopped-replicas](bugs/late-retraction-stopped-replicas.md) | A valid delta with a late retraction raised an error in each replica that applied it |
 | [merged-view-and-backlog-lose-rubble](bugs/merged-view-and-backlog-lose-rubble.md) | After a recovery, a merged view and a backlog removed each other's rubble |
+| [noisy-depth-turns-floor-red](bugs/noisy-depth-turns-floor-red.md) | With 2% of depth noise, sound floor is red |
 | [open-grids-became-floor](bugs/open-grids-became-floor.md) | Holes under an open grid of bars became floor |
 | [outliers-passed-for-bars](bugs/outliers-passed-for-bars.md) | Outliers passed for bars, and accumulated over an incident |
 | [single-patch-hole-stayed-closed](bugs/single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |
 | [small-fallen-deck-counted-as-an-obstacle](bugs/small-fallen-deck-counted-as-an-obstacle.md) | After a recovery, a small deck that had fallen counted as an obstacle, and covered its drop (partly open) |
+| [verified-floor-covered-gaps-and-kerbs](bugs/verified-floor-covered-gaps-and-kerbs.md) | Verified floor covered lone gaps, narrow kerbs and low bars |
+| [visible-person-was-missed](bugs/visible-person-was-missed.md) | A visible person was missed in the cold, beside a hot object or with missing pixels |

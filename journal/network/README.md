@@ -28,6 +28,8 @@ Links, medium access and routes.
 | [false-link-acknowledgements](bugs/false-link-acknowledgements.md) | A false link acknowledgement dropped a message |
 | [fast-radio-delivers-nothing](bugs/fast-radio-delivers-nothing.md) | On several shared channels, a faster radio delivered almost nothing |
 | [loss-estimate-ignored-failures](bugs/loss-estimate-ignored-failures.md) | A link's loss estimate ignored failed frames |
+| [new-boot-believed-replayed-beacons](bugs/new-boot-believed-replayed-beacons.md) | A node that had just started believed replayed beacons |
 | [replayed-beacons](bugs/replayed-beacons.md) | A recorded beacon created a route to a destroyed relay |
+| [restarted-tablet-was-deaf](bugs/restarted-tablet-was-deaf.md) | A restarted tablet heard no drone for a minute, or got no map for minutes |
 | [seed-dependent-tests](bugs/seed-dependent-tests.md) | Network tests passed only on some seeds |
 | [tests-looser-than-first-release](bugs/tests-looser-than-first-release.md) | Some tests were still looser than at 84237d2 |

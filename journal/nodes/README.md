@@ -29,11 +29,14 @@ Write schedules, the feed and air time.
 | Entry | Bug |
 |---|---|
 | [audit-took-a-replicas-view-for-the-tablets](bugs/audit-took-a-replicas-view-for-the-tablets.md) | The audit reported a replica's restored view as invented content |
+| [automatic-task-hid-the-operators](bugs/automatic-task-hid-the-operators.md) | An automatic task kept the operator's task from its scout |
 | [backlog-erased-mapped-floor](bugs/backlog-erased-mapped-floor.md) | A backlog erased floor that was already mapped |
 | [cached-bases-displaced-samples](bugs/cached-bases-displaced-samples.md) | Out of range, a scout shed new surface while it kept cached bases |
+| [cell-map-exceeded-a-scouts-memory](bugs/cell-map-exceeded-a-scouts-memory.md) | Scouts were stopped for their memory when the cell map began |
 | [epoch-changed-no-tile-for-the-feed](bugs/epoch-changed-no-tile-for-the-feed.md) | After a second recovery on the same leader, the tablet never got its shard again |
 | [healthy-nodes-stopped-for-memory](bugs/healthy-nodes-stopped-for-memory.md) | Accepted scenarios got healthy nodes stopped for their memory |
 | [large-search-box-delayed-writes](bugs/large-search-box-delayed-writes.md) | A generous search box kept the tablet empty for three minutes |
+| [late-radius-was-written-every-second](bugs/late-radius-was-written-every-second.md) | While acknowledgements were withheld, a scout wrote one error radius every second |
 | [late-start-counted-as-a-restart](bugs/late-start-counted-as-a-restart.md) | After a late start, every scout waited 15 s for a map that did not exist |
 | [lone-scout-sheds](bugs/lone-scout-sheds.md) | With little memory, a lone scout sheds samples instead of returning |
 | [lone-survivor-restarts](bugs/lone-survivor-restarts.md) | A lone survivor that restarts before the seal stops its shard |
@@ -50,6 +53,7 @@ Write schedules, the feed and air time.
 | [reset-odometry-passed-for-a-late-start](bugs/reset-odometry-passed-for-a-late-start.md) | A scout whose odometry restarted at the launch position wrote from a pose 5 to 8 m off |
 | [restart-forgets-lost-pose](bugs/restart-forgets-lost-pose.md) | A lost scout wrote again after a restart |
 | [restart-without-tablet-or-map](bugs/restart-without-tablet-or-map.md) | Without the tablet, a scout that restarts in unmapped space writes nothing (open) |
+| [restarted-drones-took-off-against-land](bugs/restarted-drones-took-off-against-land.md) | Restarted drones took off against the order to land |
 | [restored-delta-closes-a-hole-of-the-merged-view](bugs/restored-delta-closes-a-hole-of-the-merged-view.md) | A returning replica restored a fallen slab over a hole that the tablet showed |
 | [second-epoch-freezes-the-tablets-view-merge](bugs/second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
 | [signs-never-reached-the-tablet](bugs/signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
@@ -62,3 +66,4 @@ Write schedules, the feed and air time.
 | [tile-was-current-during-its-restoration](bugs/tile-was-current-during-its-restoration.md) | A tile was "current" while a returned replica was still restoring its deltas |
 | [view-and-restored-deltas-count-twice](bugs/view-and-restored-deltas-count-twice.md) | After a recovery, the same evidence was merged as the tablet's view and as restored deltas |
 | [viewer-mixes-two-runs](bugs/viewer-mixes-two-runs.md) | `view` merged two runs into one map when its directory was replaced |
+| [withheld-deltas-filled-the-scout](bugs/withheld-deltas-filled-the-scout.md) | After ten minutes without a tablet, scouts on one floor shed all that they saw |

@@ -32,12 +32,18 @@ Consensus, placement, storage and recovery.
 | [acknowledgement-after-a-lost-copy](bugs/acknowledgement-after-a-lost-copy.md) | An acknowledgement can leave when only one copy exists |
 | [archive-omitted-a-corrupt-entry](bugs/archive-omitted-a-corrupt-entry.md) | An archive omitted a corrupt entry, and its log's later deltas were never restored |
 | [archived-copy-miscounted](bugs/archived-copy-miscounted.md) | A leader relied on an archive that lacked the delta |
+| [beacons-and-replies-disagreed-on-a-floor](bugs/beacons-and-replies-disagreed-on-a-floor.md) | A shard withheld its acknowledgements for the whole mission |
 | [concurrent-recoveries](bugs/concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
 | [corrupt-entry-drops-log](bugs/corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
+| [damaged-member-with-the-longest-log](bugs/damaged-member-with-the-longest-log.md) | A rebuilt member with the longest log blocked every election |
 | [damaged-record-beside-one-member](bugs/damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
 | [elections-outlasted-their-timeouts](bugs/elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [failed-disk-in-idle-shard](bugs/failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
+| [failed-disk-stalled-its-shards](bugs/failed-disk-stalled-its-shards.md) | A member with a failed disk stalled its shards for over 30 s |
+| [full-flash-hid-the-saved-map](bugs/full-flash-hid-the-saved-map.md) | Replicas with full flash did not serve the map that they held |
+| [idle-copies-gathered-unnoticed](bugs/idle-copies-gathered-unnoticed.md) | An idle shard did not notice that its copies had gathered |
 | [impossible-terms-archived-logs](bugs/impossible-terms-archived-logs.md) | An impossible previous term made its recipient archive the log |
+| [index-cell-without-a-key](bugs/index-cell-without-a-key.md) | One zeroed byte in an index stopped a replica |
 | [intact-databases-discarded](bugs/intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
 | [last-host-was-offered-no-recovery](bugs/last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
 | [limits-of-consensus](bugs/limits-of-consensus.md) | Some stalls and losses remain, since every protocol that ends them causes a worse one |
@@ -58,6 +64,7 @@ Consensus, placement, storage and recovery.
 | [refused-delta-is-restored-beside-its-replacement](bugs/refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch had refused was restored beside its replacement |
 | [repair-filled-every-replica](bugs/repair-filled-every-replica.md) | The repair of a full replica filled all others |
 | [restoration-hid-a-planted-election-bug](bugs/restoration-hid-a-planted-election-bug.md) | The fault search caught a planted vote during recovery only at its 21st seed |
+| [restoration-was-invisible-and-unbounded](bugs/restoration-was-invisible-and-unbounded.md) | Restoration was invisible to the drain, and unbounded in memory |
 | [restored-disk-repeats-a-recovery](bugs/restored-disk-repeats-a-recovery.md) | A disk that was restored from between `recover` and its takeover repeated the recovery |
 | [rollback-after-recovery](bugs/rollback-after-recovery.md) | After a recovery, one rolled-back disk erased later deltas |
 | [salvage-took-another-missions-log](bugs/salvage-took-another-missions-log.md) | A replica salvaged another mission's log if the owner's page was damaged |
@@ -69,7 +76,3 @@ Consensus, placement, storage and recovery.
 | [unverified-wal](bugs/unverified-wal.md) | Damage outside the records accumulated unnoticed |
 | [vanished-outcome](bugs/vanished-outcome.md) | A vanished outcome record let a delta apply twice |
 | [zeroed-page-exceeded-the-parity](bugs/zeroed-page-exceeded-the-parity.md) | One damaged page held more log entries than parity could rebuild |
-| [beacons-and-replies-disagreed-on-a-floor](bugs/beacons-and-replies-disagreed-on-a-floor.md) | A shard withheld its acknowledgements for the whole mission |
-| [damaged-member-with-the-longest-log](bugs/damaged-member-with-the-longest-log.md) | A rebuilt member with the longest log blocked every election |
-| [full-flash-hid-the-saved-map](bugs/full-flash-hid-the-saved-map.md) | Replicas with full flash did not serve the map that they held |
-| [restoration-was-invisible-and-unbounded](bugs/restoration-was-invisible-and-unbounded.md) | Restoration was invisible to the drain, and unbounded in memory |

@@ -19,9 +19,11 @@ Fault searches, checkers and CI.
 | [check-of-operations](decisions/check-of-operations.md) | An independent check of early votes, overlapping sorties, orders, findings and adapters, and a second reading of changed tests |
 | [check-with-operators](decisions/check-with-operators.md) | One repeatable check on real processes, with HTTP clients on every tablet, and a second reading of the weaker tests |
 | [ci-time](decisions/ci-time.md) | CI in 12 minutes instead of 19 |
+| [excuses-of-the-checkers](decisions/excuses-of-the-checkers.md) | What the searches and the checker excuse, and which tests stay weaker |
 
 ## Bugs
 
 | Entry | Bug |
 |---|---|
 | [checker-blind-spots](bugs/checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
+| [tests-that-raced-the-wall-clock](bugs/tests-that-raced-the-wall-clock.md) | Tests of real processes raced the wall clock |

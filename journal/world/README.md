@@ -47,11 +47,13 @@ Buildings, meshes, recordings and sensors.
 | [non-planar-polygon-was-filled](bugs/non-planar-polygon-was-filled.md) | A non-planar concave polygon was filled |
 | [ordinary-houses-refused-as-corridors](bugs/ordinary-houses-refused-as-corridors.md) | Ordinary houses were refused as ambiguous |
 | [ordinary-inputs-refused](bugs/ordinary-inputs-refused.md) | Ordinary files were refused, and one damaged image or page cost a whole bag |
+| [ordinary-recordings-misread](bugs/ordinary-recordings-misread.md) | Four ordinary kinds of recording lost frames, or were refused |
 | [oversized-meshes](bugs/oversized-meshes.md) | Oversized meshes crashed or hung instead of being refused |
 | [pgm-depth-erased-walls](bugs/pgm-depth-erased-walls.md) | Invalid depth in a PGM erased walls |
 | [phone-bag-without-turns-on-its-side](bugs/phone-bag-without-turns-on-its-side.md) | A phone's y-up bag without turns was read on its side |
 | [pit-added-an-underground-floor](bugs/pit-added-an-underground-floor.md) | A pit gave a mesh a floor in the earth |
 | [pitching-camera-refused](bugs/pitching-camera-refused.md) | An upright camera that pitches was refused |
+| [poses-in-centimetres-passed-for-other-axes](bugs/poses-in-centimetres-passed-for-other-axes.md) | Poses in centimetres were accepted, as a building of 404 m |
 | [quantized-draco-was-too-large](bugs/quantized-draco-was-too-large.md) | Quantized glTF under Draco was 32,767 times too large |
 | [real-slope-was-levelled](bugs/real-slope-was-levelled.md) | A recording's real slope was levelled |
 | [recording-up-axis](bugs/recording-up-axis.md) | A recording from a rolled or downward camera was mapped on its side |
@@ -59,14 +61,15 @@ Buildings, meshes, recordings and sensors.
 | [registered-depth-info-refused](bugs/registered-depth-info-refused.md) | A depth camera's own calibration was refused if it named the colour frame |
 | [repeated-static-frame-excluded-the-robot](bugs/repeated-static-frame-excluded-the-robot.md) | A repeated static frame discarded the only robot's tf |
 | [ribbed-open-garage-on-its-side](bugs/ribbed-open-garage-on-its-side.md) | An open garage with ribbed slabs was laid on its side |
+| [robot-in-view](bugs/robot-in-view.md) | A robot's own bumper became obstacles along its track |
+| [robot-part-with-dropouts-was-mapped](bugs/robot-part-with-dropouts-was-mapped.md) | A robot's part with missing readings stayed in the frames |
 | [rolled-camera-without-turns-on-its-side](bugs/rolled-camera-without-turns-on-its-side.md) | A rolled camera that never turns was mapped on its side |
 | [round-opening-in-a-large-deck-was-filled](bugs/round-opening-in-a-large-deck-was-filled.md) | A round opening in a large deck was filled |
 | [setpoint-replaced-tracked-poses](bugs/setpoint-replaced-tracked-poses.md) | A setpoint topic replaced the tracked poses of a hovering drone |
 | [skin-in-bind-pose-refused](bugs/skin-in-bind-pose-refused.md) | A glTF skin in its bind pose got the whole building refused |
+| [sortie-region-in-utm-was-refused](bugs/sortie-region-in-utm-was-refused.md) | A sortie's region was refused in a UTM mesh's coordinates |
 | [tilted-recording-gave-a-sloping-floor](bugs/tilted-recording-gave-a-sloping-floor.md) | A recording's tilted world gave a sloping floor |
 | [time-offset-invented-or-missed](bugs/time-offset-invented-or-missed.md) | A time offset was invented from noisy poses, and a small one was missed |
 | [upright-camera-in-a-narrow-room-refused](bugs/upright-camera-in-a-narrow-room-refused.md) | An upright camera in a narrow room was refused |
 | [valid-tf-trees-were-refused](bugs/valid-tf-trees-were-refused.md) | Bags with an inverted tf tree or a long mast were refused |
 | [year-taken-for-a-part-number](bugs/year-taken-for-a-part-number.md) | A year in a bag's name was taken for a part number |
-| [ordinary-recordings-misread](bugs/ordinary-recordings-misread.md) | Four ordinary kinds of recording lost frames, or were refused |
-| [robot-in-view](bugs/robot-in-view.md) | A robot's own bumper became obstacles along its track |
