@@ -17,7 +17,7 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 9. **Clocks:** a tablet that has run past an estimated launch makes the swarm skip its flight, and so does a `UdpRadio` with a fast clock.
 10. **People:** two within 1.5 m are one. A body under 5 K warmer than cold floor leaves it searched.
 
-No expected failure shows item 1's misses, walls that are older than their tile, the serial recall, or the wait after a long outage. For the last, backlogs of one and of three scouts drained in time on a small site.
+No expected failure shows walls that are older than their tile, the serial recall, or the wait after a long outage. For the last, backlogs of one and of three scouts drained in time on a small site.
 
 ## Crashes and stalls that remain
 

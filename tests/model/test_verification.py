@@ -65,7 +65,12 @@ def test_floor_under_a_rail_of_20_mm_is_never_verified(seed):
     assert is_verified.mean() > 0.4
 
 
-@pytest.mark.parametrize("seed", range(8))
+MISSED_GAP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="depth noise can make a gap's returns look level"
+)
+
+
+@pytest.mark.parametrize("seed", [*range(8), pytest.param(888, marks=MISSED_GAP)])
 def test_lone_gap_of_15_cm_is_never_verified(seed):
     x, y = np.random.default_rng(seed).uniform(1, 2.8, 2)
     is_verified = mark_ever_verified(create_holed_deck(FLOOR_M, x, y, 0.15), seed)

@@ -69,4 +69,5 @@ Roofs last and leaving sooner took one building from 37% to 48% at 130 s, and an
 
 **Both goals are missed.** One of the two pixels holds the tip of a tilted slab in its corner; the other was unverified again by the end. In ten further buildings (seeds 106 to 115) with the final code,
 one pixel of mapped debris stayed verified. There, the mean verified share fell from 34.7% to 29.7% at the end, and from 23.5% to 15.6% at 100 s, where the goal was a tenth.
+On seeds 8 to 1,199 of `test_lone_gap_of_15_cm_is_never_verified`, a pixel over the gap was verified in 6, and one within the test's margin in 18. Seed 888 is the expected failure.
 `field-demo` was not measured again; it had 41 to 48% a minute after its map was usable.
