@@ -133,6 +133,18 @@ def test_later_sortie_saves_markers_without_two_holders_that_never_answer(delay_
     assert list_markers(cluster, 1) == [("trapped", True)]
 
 
+@pytest.mark.parametrize("node_ids", [(1, 1, 2, 3), (1, 2, 2, 1, 3, 4)])
+def test_later_sortie_saves_markers_if_a_holder_restarts_before_a_majority_is_on(node_ids):
+    cluster = Cluster(1, replica_count=5)
+    cluster.start_sortie(math.inf, [tablet.file for tablet in cluster.tablets])
+    cluster.holders = {}
+    add_marker(cluster, "trapped")
+    for node_id in node_ids:
+        cluster.start_holder(node_id, cluster.databases[node_id])
+        cluster.run_for(25)
+    assert list_markers(cluster) == [("trapped", True)]
+
+
 @pytest.mark.parametrize("has_launch_disk", [False, True])
 def test_holder_that_loses_its_disk_in_a_later_sortie_completes_no_read(has_launch_disk):
     """It restarts with a clock that is before the launch."""

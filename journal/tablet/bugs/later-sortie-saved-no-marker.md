@@ -11,6 +11,8 @@ and no unmarked disk has answered it. A wiped disk has no mark.
 
 - To record the launch on tablet 0, as in the first sortie, fails when that tablet stands at another entrance.
 - A holder that had booted by the planned launch counted at once. A review noted that this rests on the holder's clock, and an independent test found the bug again with drones that were switched on 3 s late.
+- Only the first boot that a tablet had heard was admitted. A second reader restarted one holder before a majority was on, with another absent, and no marker was saved.
+  A marked boot that precedes the sight of a marked majority now counts too. A restarted tablet already admitted it, so no new state is trusted.
 
 **What remains:** a holder that is restored from its launch disk forms a marked majority with holders that were never reached. To a tablet that hears only those, and lacks the writes itself,
 that is exactly a launch with lost holders. So no rule can admit the one and refuse the other. An expected failure shows it.

@@ -17,6 +17,7 @@ Smaller ones ended with them: "no connection" stayed in the editor, a deletion t
 
 **Tried first:** the page repeated its request if the tablet's value was older than its own. Independent tests broke that twice. A concurrent confirmation is older and prevails, so the page replaced it with a rejection.
 Under `view` the time stands still, so two pages overwrote each other's coordinates without end. A receipt holds the write itself, with its version vector, and so can replace nothing unseen.
+The first receipts omitted the region of a "Look again", which was then restored as saved and sent no scout. They now hold both writes.
 
 **Cost:** one more question. A lost request for scouts is announced, and not repeated, since it may be outdated.
 

@@ -201,6 +201,17 @@ def test_pending_decision_is_sent_again_after_a_wipe(node, open_page):
     )
 
 
+def test_pending_look_again_is_restored_with_its_region(node, open_page):
+    row = get_person_row(open_tool(open_page, node, "Findings"))
+    row.look.press("Enter")
+    expect(row.element).to_contain_text("have not saved")
+    expected = node.store.read_priority_region()
+    assert expected
+    node.wipe_annotations()
+    wait_until(node.store.read_decisions)
+    assert node.store.read_priority_region() == expected
+
+
 def test_request_for_scouts_asks_before_it_replaces_another_and_tells_its_author(node, open_page):
     first, second = (open_tool(open_page, node, name) for name in ("Priority", "Findings"))
     for position in ((1, 1, 0), (19, 15, 0)):

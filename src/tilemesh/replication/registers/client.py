@@ -352,6 +352,8 @@ class RegisterClient:
         is_first = session.incarnation_count == 1
         launched_at = max(self._launched_at, self._unused_at if reply.is_unused else -math.inf)
         is_first &= session.incarnation_at < launched_at + LEASE_S
+        # A majority was unused after this boot, so its predecessors confirmed no saved write.
+        is_first |= reply.is_unused and session.incarnation_at <= self._unused_at
         is_verified = (
             not reply.is_verified
             and (is_first or self.full_read_at >= session.incarnation_at + LEASE_S)

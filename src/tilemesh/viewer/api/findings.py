@@ -102,9 +102,9 @@ async def decide_finding(
     annotations, t = tablet_map.annotations, round(snapshot.t, 1)
     author = get_author(tablet_map, request.author)
     writes = await run_in_threadpool(annotations.write_decision, entry, request.state, t, author)
-    add_receipt(response, tablet_map, writes)
     if region:
         writes.append(await run_in_threadpool(annotations.write_priority_region, region))
+    add_receipt(response, tablet_map, writes)
     await confirmation.wait_for_quorum(lambda: annotations.are_saved(writes))
     decided = await run_in_threadpool(tablet_map.find_finding, snapshot, entry.finding.id)
     return (decided or entry).finding

@@ -7,6 +7,7 @@ replace whatever is in force by then.
 
 import base64
 import hashlib
+import zlib
 from collections.abc import Sequence
 from typing import Annotated, Final
 
@@ -18,11 +19,12 @@ from pydantic import Field
 from tilemesh.replication.registers.writes import Namespace, Registers, Write
 from tilemesh.viewer.api.annotations import PENDING_RESPONSES, ConfirmationDependency
 from tilemesh.viewer.api.dependencies import ApiModel, MapDependency
+from tilemesh.viewer.priority_register import decode_regions
 from tilemesh.viewer.site_register import list_georeferences
 from tilemesh.viewer.tablet_map import TabletMap
 
 RECEIPT_HEADER: Final = "Tilemesh-Receipt"
-_NAMESPACES: Final = (Namespace.SITE, Namespace.FINDING_STATE)
+_NAMESPACES: Final = (Namespace.SITE, Namespace.FINDING_STATE, Namespace.PRIORITY_REGION)
 _DIGEST_BYTES: Final = 8
 
 router = APIRouter(tags=["annotations"])
@@ -61,8 +63,9 @@ def _decode_receipt(tablet_map: TabletMap, receipt: str) -> list[Write]:
     try:
         writes = msgspec.msgpack.decode(data, type=list[Write])
         list_georeferences(Registers(writes))
-    except msgspec.DecodeError as error:
+        decode_regions(Registers(writes))
+    except (msgspec.DecodeError, zlib.error) as error:
         raise ValueError(f"the receipt has an invalid write: {error}") from error
     if any(write.key[0] not in _NAMESPACES for write in writes):
-        raise ValueError("a receipt holds only decisions and origins")
+        raise ValueError("a receipt holds only decisions, their priority regions and origins")
     return writes
