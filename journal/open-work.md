@@ -33,6 +33,7 @@ No expected failure shows walls that are older than their tile, the serial recal
 - Plans, launch records and `host_time.json` have no checksum. `replay` may pass with a tablet's archives deleted while replica disks remain.
 - The priority area's Undo and Clear have no precondition. The page's cache keys omit the error radii. `view` changes TAK's uids.
 - 17 of 93 routes crossed pixels that the plan shows as unknown. With `far_reading = "none"`, holes were announced in fragments.
+- `transfer_times` ignores removed surface, so an older view without debris may inherit a newer time. `DELETE /api/site` issues no receipt. Both were only read.
 - The `rollback` fault seems not to restore an old `annotations.sqlite`.
 - Not tested on real processes: joined sorties with drones, ArduCopter's rules, a fallen slab's verification, and packed deltas after a recovery.
 
@@ -95,6 +96,7 @@ Most are single simulated runs.
 - Most `field-demo` runs of `benchmarks.fault_missions failover` did not drain within 120 s; not traced. One sortie of two scouts wrote nothing: one collided, and the other never verified its pose.
 - A driver's scout that started 9 s late in a tiny building did not verify its pose within 30 s, although it read mapped tiles; not traced.
 - If all scouts restart before the first write in a building of three floors or more, the map starts much later.
+- `testbed.faults.search --compound --seeds 9107`: two of five voters are destroyed beside a restarted one while the tablet is away, and the shard stalls.
 - A shard that loses four first voters at once needs the operator, as does one that loses both other members while a third copy is made.
 - Joined scouts save nothing for about 90 s when their own replicas take over. A recall's wave is serial: 260 s on a tower.
 - Replacing the registers' holders is tested up to a round trip of 7 s.

@@ -92,6 +92,17 @@ So `incident` at its packaged radio time of 1,800 s remains unchecked on real pr
 | The recovery from a short log, with the destroyed logs kept | Accepted. They verify only reads, and nothing acknowledged may be lost |
 | The fault search's check of bases, without the findings' section | As strict for every section that depends on a base |
 
+A later reading, of the tests that changed with the rules against lone gaps and with the removal of wall time:
+
+| Test | Verdict |
+|---|---|
+| The page's verification | **Weaker:** the route may appear at 50 s instead of 25 s. No expected failure keeps the 25 s |
+| A refused delta's searched floor | Stricter on delivery, **weaker** on the final map. It should check the last view, and excuse only retracted columns |
+| MuJoCo's recall | Its bounds are kept. **No longer tested:** that a recalled run exits with 0 by itself |
+| Two sorties on hosts | **Weaker:** its lockstep disables time skips and the timeouts of silence |
+| The deployment | **Slightly weaker:** the refusal of an ended mission is tested on one host |
+| Disclosures, limits, TAK, shared air, the mesh's replays, sorties | As strict |
+
 The fixes of [the last check](check-of-operations.md#findings) hold. One limit remains there: a sortie that uses over 1,000 marker numbers runs into the next one's range.
 
 The viewer's new caches gave the same JSON as the old ones for 140 shuffled, concurrent queries of plans, routes, progress, changes and findings, at seven times of a collapse.

@@ -34,7 +34,7 @@ def add_sortie(
     ] = 120,
     hosts_path: Annotated[
         Path | None,
-        typer.Option("--hosts", metavar="FILE", help="As for `plan`. Default: the same hosts."),
+        typer.Option("--hosts", metavar="FILE", help="The drones' hosts. Default: the same hosts."),
     ] = None,
     number: Annotated[
         int | None,
