@@ -12,7 +12,7 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 4. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md),** from about the 20th. After 30 s, 3 of 238 turns of 5 degrees and 22 of 238 steps of 0.3 m are [unnoticed](localization/decisions/pose-steps.md). Not attempted.
 5. **Routes:** [intact stairs close](tablet/bugs/stairs-close-as-evidence-arrives.md) where a tread is partly unseen; one fix failed. With 2% of depth noise, most sound floor is red.
 6. **Scouts drop evidence** at a handover, after some dropouts and with a sensor of 8 x 8. Not attempted.
-7. **Markers and people:** a retry on two tablets can change a number once. A late tablet gives a person a second number. A restored launch disk beside unreached holders hides markers. A marker's height is not compared with its floor.
+7. **Markers and people:** a retry on two tablets can change a number once, and so can Move markers with a wipe of the marker's tablet (`testbed.replication.registers 10 1 recoveries`, 1 of 20 seeds; not attempted). A late tablet gives a person a second number. A restored launch disk beside unreached holders hides markers. A marker's height is not compared with its floor.
 8. **Changes:** moves under 0.2 m, and false notices under drift. `change_recall` and false changes were not measured after the fixes. A wiped tablet takes the later shared time of a move.
 9. **Clocks:** a tablet that has run past an estimated launch makes the swarm skip its flight, and so does a `UdpRadio` with a fast clock.
 10. **People:** two within 1.5 m are one. A body under 5 K warmer than cold floor leaves it searched.

@@ -108,8 +108,13 @@ def test_no_number_is_repeated_or_changed_after_recoveries():
 
 def test_search_over_recoveries_finds_that_no_blocks_are_skipped(monkeypatch):
     monkeypatch.setattr(BlockSequence, "skip_blocks", lambda *_: None)
-    with pytest.raises(AssertionError, match="number"):
-        list(map(run_random_recoveries, range(20)))
+    with pytest.raises(AssertionError, match=r"^number"):
+        list(map(run_random_recoveries, range(10)))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only former holders have it")
+def test_marker_keeps_its_number_after_a_move_and_a_wipe_of_its_tablet():
+    run_random_recoveries(10)
 
 
 def test_search_finds_a_number_that_is_final_without_agreement(monkeypatch):

@@ -19,9 +19,9 @@ from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.launcher import launch
 from tilemesh.runtime.simulator.simulator import simulate
+from tilemesh.viewer.annotation_thread import start_annotation_thread
 from tilemesh.viewer.app import create_app
 from tilemesh.viewer.endpoint import Endpoint
-from tilemesh.viewer.marker_exchange import start_marker_exchange
 from tilemesh.viewer.tablet_map import TabletMap
 
 WORLD_NAMES = "FaultInjector._", "read_legs"
@@ -43,7 +43,7 @@ def test_nodes_and_their_host_outlast_each_failed_call(tmp_path, fly, seed):
     )
     names = (*WORLD_NAMES, "create_directory", "replace_file", "find_unused_result_path")
     faults = FileFaults(tmp_path, seed, 1 + 3 * seed, names)
-    options = RunOptions(speed=50, monitor=lambda *_: False, tablet_hook=start_marker_exchange)
+    options = RunOptions(speed=50, monitor=lambda *_: False, tablet_hook=start_annotation_thread)
     with faults.patch_calls():
         run = fly(world, tmp_path / "run", options)
     assert faults.failed_uses
