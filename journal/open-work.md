@@ -34,6 +34,7 @@ No expected failure shows walls that are older than their tile, the serial recal
 - The priority area's Undo and Clear have no precondition. The page's cache keys omit the error radii. `view` changes TAK's uids.
 - 17 of 93 routes crossed pixels that the plan shows as unknown. With `far_reading = "none"`, holes were announced in fragments.
 - `transfer_times` ignores removed surface, so an older view without debris may inherit a newer time. `DELETE /api/site` issues no receipt. Both were only read.
+- "Look again" [brought no report within 50 s](testing/bugs/look-again-test-flew-differently-each-time.md) in one flight. After a receipt has restored its region, the page's notice that it is no longer in force stays.
 - The `rollback` fault seems not to restore an old `annotations.sqlite`.
 - Not tested on real processes: joined sorties with drones, ArduCopter's rules, a fallen slab's verification, and packed deltas after a recovery.
 
@@ -76,7 +77,7 @@ Most are single simulated runs.
 | A resurvey 20% faster | 65 to 80 s, against 45 to 65 s. The pose match costs 15 s, and passages are not trusted unseen |
 | 35 browsers, each answer under 1 s | On a finished `field`: page 0.9 s, route 1.3 s, tile 0.8 s. **At 55 views a second, the page takes 7.7 s.** A plan costs 67 ms and a route graph 1 s, and the GIL probably limits the server. Untried: plans by tile, fused kernels and worker processes; see [the growing map](tablet/decisions/growing-map.md) |
 | The duplex in MuJoCo | Usable in 1 of 6 runs, before the search for doors was fixed. Three other buildings are |
-| CI in 12 minutes | 13 minutes and 44 seconds in a clean clone, of which pytest takes 12, and 336 CPU minutes |
+| CI in 12 minutes | About 16 minutes in a clean clone on a busy host, of which pytest takes 14, and 400 CPU minutes |
 | Less source in `viewer/` and `model/sampling/` | 13,000 lines against 8,900, and 3,700 against 3,250: findings, verified floor, coordinates and moved surface are new |
 
 ## Never flown
@@ -108,6 +109,7 @@ Most are single simulated runs.
   With sorties, that checker reads no superseded or lost logs.
 - **Real time:** every test that uses it ran on a loaded host, but most only about three times, not ten. Four still have a window of wall time; see [the table](testing/bugs/tests-that-raced-the-wall-clock.md).
 - No [excuse of the checkers](testing/decisions/excuses-of-the-checkers.md) was removed. The bounds of unverified floor, and the restart with 16 x 12 pixels, are still weaker than they were. `--tall` was not searched again.
+- **The last full CI** failed only in the test of "Look again". Its fix passed five times alone, and has had no full run and no second reader. Nor has the admission of a restarted holder had a second reader.
 - **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. The thin-hazard test needs four verified routes, and has had from 1 to 10 on other trajectories.
 - FastAPI 0.173, which `pip install` now selects, prints two deprecation warnings for `docs_url` and `redoc_url`. The lock file has 0.171.
 - The figures on the manual's pages for the model, localization, exploration, network and devices were measured when those parts last changed, not on the final code.

@@ -26,4 +26,5 @@ Fault searches, checkers and CI.
 | Entry | Bug |
 |---|---|
 | [checker-blind-spots](bugs/checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
+| [look-again-test-flew-differently-each-time](bugs/look-again-test-flew-differently-each-time.md) | The test of "Look again" flew differently each time |
 | [tests-that-raced-the-wall-clock](bugs/tests-that-raced-the-wall-clock.md) | Tests of real processes raced the wall clock |

@@ -286,8 +286,19 @@ def test_one_tap_decides_and_the_rows_stay_in_order(swarm, open_page, viewport):
     expect(row).to_contain_text("Not reviewed")
 
 
-def test_finding_has_a_picture_and_a_route_and_scouts_look_again(swarm, tablet):
-    advance_mission(swarm, tablet, max(swarm.t, 110))
+@pytest.fixture
+def deterministic_swarm(browser, tmp_path):
+    """It exchanges no registers, whose wall-clock timing would change the flights."""
+    world = build_small_world(*OVERRIDES, "swarm.navigation=explore", "duration_s=200")
+    swarm = SteppedSwarm(world, tmp_path / "run")
+    yield swarm
+    swarm.stop()
+
+
+def test_finding_has_a_picture_and_a_route_and_scouts_look_again(deterministic_swarm, open_page):
+    swarm = deterministic_swarm
+    tablet = open_page(swarm.endpoint.url, LANDSCAPE)
+    advance_mission(swarm, tablet, 110)
     tablet.page.tap("#findings-summary")
     row, person = tablet.page.locator("#findings li").first, tablet.fetch_json("findings")[0]
     row.locator(".row").tap()
