@@ -1,6 +1,7 @@
 import os
 import signal
 
+import hypothesis
 import pytest
 
 # This import limits OpenBLAS to one thread before NumPy loads, as in the command. The thread count
@@ -8,6 +9,21 @@ import pytest
 import tilemesh.cli  # noqa: F401
 
 pytest.register_assert_rewrite("testbed")
+
+from testbed import seeding  # noqa: E402
+from testbed.nodes.swarm import Swarm  # noqa: E402
+
+# The order of sets of strings and bytes, in the xdist workers and in the programs that tests start.
+os.environ.setdefault("PYTHONHASHSEED", str(seeding.TEST_SEED))
+
+hypothesis.settings.register_profile(
+    "reproducible",
+    derandomize=not seeding.TEST_SEED,
+    database=None,
+    deadline=None,
+    suppress_health_check=[hypothesis.HealthCheck.too_slow],
+)
+hypothesis.settings.load_profile("reproducible")
 
 LONG_TEST_PREFIXES = (
     "tests/adapters/test_mujoco.py",
@@ -42,6 +58,11 @@ def pytest_collection_modifyitems(items):
     items[:] = ordered_items
 
 
+def pytest_configure(config):
+    """The hooks of this file would miss session-scoped fixtures."""
+    config.pluginmanager.register(seeding)
+
+
 @pytest.fixture(scope="session", autouse=True)
 def restore_interrupt_handler():
     """A shell's background job ignores SIGINT, and the processes that tests interrupt would too."""
@@ -50,9 +71,6 @@ def restore_interrupt_handler():
 
 @pytest.fixture
 def start_swarm(tmp_path):
-    # An import at module level would precede `register_assert_rewrite`.
-    from testbed.nodes.swarm import Swarm
-
     swarms = []
 
     def start(*overrides):

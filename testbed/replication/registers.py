@@ -17,6 +17,7 @@ from types import SimpleNamespace
 
 import msgspec
 
+from testbed.seeding import seed_entropy_sources
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.protocol.mission import MissionPlan, Sortie
 from tilemesh.replication.registers.client import RegisterClient
@@ -488,6 +489,7 @@ def main():
         run_seed = functools.partial(run_random_incident, sortie_count=int(sys.argv[3]))
     counts = Counter()
     for seed in range(first_seed, first_seed + seed_count):
+        seed_entropy_sources(seed)
         try:
             counts += run_seed(seed)
         except AssertionError as error:

@@ -27,9 +27,19 @@ def record_labels(cluster, labels, duration_s):
                 assert labels.setdefault(marker.text, label) == label
 
 
+def assert_markers_get_labels(cluster, labels, duration_s):
+    """Those that any tablet lists now are saved and numbered on all after `duration_s`."""
+    texts = {m.text for tablet in cluster.tablets for m in tablet.store.read_markers()}
+    record_labels(cluster, labels, duration_s)
+    for tablet in cluster.tablets:
+        labeled_texts = {m.text for m in tablet.store.read_markers() if m.is_saved and m.number}
+        assert labeled_texts >= texts
+
+
+@pytest.mark.parametrize("seed", [1, 16])
 @pytest.mark.parametrize("wipe_delay_s", [None, 7, 10, 13])
-def test_markers_of_an_outage_keep_the_numbers_that_they_get_late(wipe_delay_s):
-    cluster, labels = Cluster(1), {}
+def test_markers_of_an_outage_keep_the_numbers_that_they_get_late(wipe_delay_s, seed):
+    cluster, labels = Cluster(seed), {}
     cluster.run_for(25)
     cluster.isolated_ids = {0}
     add_markers(cluster, 0, 60)
@@ -38,9 +48,13 @@ def test_markers_of_an_outage_keep_the_numbers_that_they_get_late(wipe_delay_s):
     if wipe_delay_s:
         record_labels(cluster, labels, wipe_delay_s)
         cluster.restart_tablet(0)
-    record_labels(cluster, labels, 80)
+    record_labels(cluster, labels, 50)
+    assert_markers_get_labels(cluster, labels, 30)
+    # A replica that the wiped boot was preparing as a holder has unsaved markers. They appear when
+    # a tablet selects it again, which can be at any time.
+    assert_markers_get_labels(cluster, labels, 30)
     assert len({number for _, number in labels.values()}) == len(labels) > 0
-    assert labels.keys() == {marker.text for marker in cluster.tablets[1].store.read_markers()}
+    assert wipe_delay_s or len(labels) == 60
 
 
 @pytest.mark.parametrize("index", [0, 1], ids=["wiped tablet", "other tablet"])
