@@ -242,11 +242,33 @@ def test_floor_that_is_seen_from_below_or_from_afar_is_not_verified():
     assert not mark_ever_verified(DECK, 0, radii_m=(7.7, 8)).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pits assume a depth noise of 1%")
 def test_solid_floor_is_no_drop_with_a_depth_noise_of_2_percent(monkeypatch):
     monkeypatch.setitem(DIRTY, "depth_noise", 0.02)
     *_, values = fly_around(DECK, 0)
     assert not (values == Verdict.DROP).any()
+    assert layer.mark_verified(values).mean() > 0.2
+
+
+@pytest.mark.parametrize("depth_noise", [0.013, 0.03, 0.05])
+def test_solid_floor_is_no_hazard_with_a_noisy_sensor(monkeypatch, depth_noise):
+    monkeypatch.setitem(DIRTY, "depth_noise", depth_noise)
+    assert not np.isin(list(fly_around(DECK, 1)), (Verdict.DROP, Verdict.BARRIER)).any()
+
+
+@pytest.mark.parametrize("depth_noise", [0.02, 0.03])
+def test_grating_is_a_drop_with_a_noisy_sensor(monkeypatch, depth_noise):
+    monkeypatch.setitem(DIRTY, "depth_noise", depth_noise)
+    test_grating_that_the_surface_closes_is_a_drop(0)
+
+
+@pytest.mark.parametrize("depth_noise", [0.015, 0.02])
+def test_noisy_sensor_verifies_no_gap_or_kerb(monkeypatch, depth_noise):
+    monkeypatch.setitem(DIRTY, "depth_noise", depth_noise)
+    kerb = create_box((2.8, 2.9), (-1, 5), (FLOOR_M, FLOOR_M + 0.1))
+    is_verified = mark_ever_verified(create_holed_deck(FLOOR_M, 1.3, 2.05, 0.15) + kerb, 0)
+    assert not is_verified[mark_overlap(2.8, 2.9)].any()
+    assert not is_verified[np.ix_(mark_overlap(1.175, 1.575), mark_overlap(1.925, 2.325))].any()
+    assert is_verified.any()
 
 
 def test_camera_at_rest_sweeps_nothing():

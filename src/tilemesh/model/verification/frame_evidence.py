@@ -4,8 +4,8 @@ Returns give support from above, and hits in a person's space. Rays that cross a
 *sweep* it, by the probability that they would have hit a bar of 20 mm there.
 
 A grating of deep bars stops every ray. But a ray that enters a gap of width g at a distance d sinks
-by up to g / d of the camera's height, against a noise of 1%. Such a *pit* is found among the
-adjacent returns of one image, which share its pose error. Steps and slopes have none.
+by up to g / d of the camera's height, against the depth noise. Such a *pit* is found among
+the adjacent returns of one image, which share its pose error. Steps and slopes have none.
 
 A lone gap, a kerb or a low bar shows in few returns, so each has a score of its own, from `relief`.
 """
@@ -35,12 +35,13 @@ from tilemesh.model.verification.columns import (
     get_band,
     get_page,
 )
+from tilemesh.model.verification.depth_noise import NOMINAL_NOISE
 from tilemesh.model.verification.layer import TILE_PIXELS
 from tilemesh.protocol.geometry import Vector
 
 BAR_M: Final = 0.02
-AGREEMENT_FACTOR: Final = 1.06
-"""Two depths within this ratio are one surface, and a return this far before both sides is thin."""
+AGREEMENT_SHARE: Final = 0.06
+"""Two depths within this share are one surface, and a return this far before both sides is thin."""
 PIXEL_OPERATIONS: Final = 500
 COLUMN_OPERATIONS: Final = 250
 
@@ -88,6 +89,8 @@ _PROBE_DEPTH_M: Final = 0.04
 _PASS_DEPTH_M: Final = 0.15
 _DROP_DEPTH_M: Final = 0.55
 """A ray that crosses a pixel at `_PROBE_DEPTH_M` counts if it ends this far under the surface."""
+_PASS_DEVIATION_COUNT: Final = 3.5
+"""Of the noise above the nominal one, which a sinking ray must also exceed."""
 _MAX_HIT_PROBABILITY: Final = 0.5
 _MAX_SWEEPS: Final = 3 * MIN_SWEEPS // 2
 _WALL_SLICE_BIT: Final = 1 << int((MAX_STEP_M - FIRST_SLICE_M) / SLICE_M)
@@ -123,6 +126,8 @@ class Camera(NamedTuple):
     max_distance_m: float
     """Horizontal. A return from farther away is no evidence."""
     pixel_m: float
+    noise_scale: float
+    """That of `NoiseEstimator`. Each limit that is a share of the depth grows with it."""
     is_moved: bool
     """Otherwise its rays repeat those of the last frame, and sweep nothing."""
     is_climbing: bool
@@ -170,7 +175,7 @@ def _faces_up(camera: Camera, depth: Floats, row: int, column: int) -> bool:
         last_step = 2
     value, before = depth[row, column], depth[row - first_step * i, column - first_step * j]
     after = depth[row + last_step * i, column + last_step * j]
-    is_ordered = (value - before) * (value - after) < (0.02 * value) ** 2
+    is_ordered = (value - before) * (value - after) < (0.02 * camera.noise_scale * value) ** 2
     if not (0 < before < np.inf and 0 < after < np.inf and is_ordered):
         return False
     first = _get_ray(camera, row - first_step * i, column - first_step * j)
@@ -197,14 +202,14 @@ def _add_pit(
 ) -> None:
     """If a return is lower than those on both of its sides, count it where its ray has sunk."""
     ray, rim = _get_ray(camera, row, column), -np.inf
-    height = depth[row, column] * ray[2]
+    height, min_share = depth[row, column] * ray[2], camera.noise_scale * _MIN_PIT_SHARE
     if height > -_MIN_CAMERA_HEIGHT_M:
         return
     for axis in range(2):
         first = _find_rim(camera, depth, row, column, axis, 1 - axis)
-        if first > height * (1 - _MIN_PIT_SHARE):
+        if first > height * (1 - min_share):
             rim = max(rim, min(first, _find_rim(camera, depth, row, column, -axis, axis - 1)))
-    if not -height * _MIN_PIT_SHARE < rim - height < 2 * _PASS_DEPTH_M:
+    if not -height * min_share < rim - height < 2 * _PASS_DEPTH_M:
         return
     (x, y, z), scale = camera.position, (rim + height) / 2 / ray[2]
     i = math.floor((x + scale * ray[0]) / camera.pixel_m)
@@ -218,9 +223,12 @@ def _add_pit(
 
 @compile_kernel
 def classify_returns(
-    camera: Camera, depth: Floats, kinds: Bytes, window: Window, is_needed: Bytes
+    camera: Camera, depth: Floats, kinds: Bytes, window: Window, is_needed: Bytes, factor: float
 ) -> None:
-    """Replace the thin support in `kinds` by each return's kind, and mark the pages of ground."""
+    """Replace the thin support in `kinds` by each return's kind, and mark the pages of ground.
+
+    Two depths within the ratio `factor` are one surface.
+    """
     height, width = depth.shape
     for row in range(1, height - 1):
         for column in range(1, width - 1):
@@ -233,7 +241,7 @@ def classify_returns(
                 continue
             for i in range(row - 1, row + 2):
                 for j in range(column - 1, column + 2):
-                    support += value / AGREEMENT_FACTOR < depth[i, j] < value * AGREEMENT_FACTOR
+                    support += value / factor < depth[i, j] < value * factor
             if support < 3:  # With the return itself.
                 kinds[row, column] = _LONE
                 continue
@@ -355,7 +363,7 @@ def _total_relief(
         is_tested[row, column] = (
             value * ray[2] < -_MIN_CAMERA_HEIGHT_M / 2 and ray[2] < -_MIN_RAY_SLOPE
         )
-    shares = relief.measure_relief(heights, inverse_depths, is_tested)
+    shares = relief.measure_relief(heights, inverse_depths, is_tested, camera.noise_scale)
     i, j = (0, 1) if abs(camera.rotation[2, 1]) >= abs(camera.rotation[2, 0]) else (1, 0)
     for row, column in np.argwhere(np.isfinite(shares[:-1, :-1])):
         ray, share = _get_ray(camera, row, column), float(shares[row, column])
@@ -364,14 +372,16 @@ def _total_relief(
         distance_m, spacing_m = math.sqrt(offset[0] ** 2 + offset[1] ** 2), value / focal_length
         if distance_m > camera.max_distance_m:
             continue
-        if relief.is_bump(shares, heights, row, column):
-            count = relief.count_bumps(shares, heights, depth, row, column, focal_length)
+        if relief.is_bump(shares, heights, row, column, camera.noise_scale):
+            count = relief.count_bumps(
+                shares, heights, depth, row, column, focal_length, camera.noise_scale
+            )
             _add_relief(camera, window, totals, offset, 0.0, 0.0, count)
         elif kinds[row, column] == _GROUND or share < 0:
             row_spacing_m = spacing_m * value / -offset[2]
             next_share = float(shares[row + i, column + j])
             ratio = relief.compute_gap_ratio(
-                share, next_share, distance_m, row_spacing_m, spacing_m
+                share, next_share, distance_m, row_spacing_m, spacing_m, camera.noise_scale
             )
             area_m2 = spacing_m * min(_COVERAGE_FACTOR * row_spacing_m, relief.GAP_M)
             scale = 1 + _GAP_CENTER_M / distance_m
@@ -456,6 +466,7 @@ def _probe_floor(
     if not (dz < 0 and 0 <= row <= depth.shape[0] and 0 <= image_column <= depth.shape[1]):
         return 0, 0
     sink_count = pass_count = drop_count = ray_count = 0
+    excess_m = -dz * _PASS_DEVIATION_COUNT * (camera.noise_scale - 1) * NOMINAL_NOISE
     for i in range(max(round(row) - 2, 0), min(round(row) + 3, depth.shape[0])):
         for j in range(
             max(round(image_column) - 2, 0), min(round(image_column) + 3, depth.shape[1])
@@ -465,10 +476,10 @@ def _probe_floor(
             offset_m = max(abs(scale * ray[0] - dx), abs(scale * ray[1] - dy))
             if depth[i, j] > 0 and offset_m < camera.pixel_m / 2 and height < _GROUND_TOLERANCE_M:
                 ray_count += 1
-                if height < -_PASS_DEPTH_M:
+                if height < -_PASS_DEPTH_M - excess_m:
                     rim = _find_far_rim(camera, window, float(column.z), dx, dy)
                     sink_count, height = sink_count + 1, height + max(column.z - rim, 0)
-                    pass_count += height < -_PASS_DEPTH_M
+                    pass_count += height < -_PASS_DEPTH_M - excess_m
                     drop_count += height < -_DROP_DEPTH_M
     if ray_count:
         is_drop = 2 * drop_count >= ray_count
@@ -523,7 +534,7 @@ def _update_relief(camera: Camera, column: Record, total: Record, distance_m: fl
         sweeps = max(min(sweeps, 0) - MIN_SWEEPS // 4, -2 * MIN_SWEEPS)
     elif total.bump_count:
         sweeps = max(sweeps - _LONE_SWEEPS, min(sweeps, 0))
-    elif is_seen:
+    elif is_seen and relief.shows_low_bumps(camera.position[2] - column.z, camera.noise_scale):
         sweeps += round(compute_sweeps(BAR_M * min(camera.intrinsics[:2]) / distance_m))
     column.low_sweeps = min(sweeps, _MAX_SWEEPS)
 
@@ -597,7 +608,8 @@ def add_returns(
             _update_support(column, total)
             is_near = distance_m < camera.max_distance_m - camera.pixel_m
             sunk = _probe_floor(camera, depth, window, column, dx, dy) if is_near else (0, 0)
-            _update_gap_scores(column, total, distance_m, sunk[0], sunk[1])
+            # A ray sinks by a share of the height that falls with the distance.
+            _update_gap_scores(column, total, camera.noise_scale * distance_m, sunk[0], sunk[1])
             _update_relief(camera, column, total, distance_m)
             offset = dx, dy, float(column.z) - camera.position[2]
             is_swept = _update_slices(

@@ -12,6 +12,7 @@ from tilemesh.model.field.observation_times import convert_to_tick
 from tilemesh.model.kernel import Bytes, ChargeOperations, Integers, Records, ignore_operations
 from tilemesh.model.verification import codec, frame_evidence, needs
 from tilemesh.model.verification.columns import BAND_M, COLUMN_DTYPE, MIN_SWEEPS, Window, judge_page
+from tilemesh.model.verification.depth_noise import NoiseEstimator
 from tilemesh.model.verification.layer import (
     LAYER_BIAS_CELLS,
     PIXELS_PER_CELL,
@@ -63,6 +64,7 @@ class VerificationStore:
         self._closed_bytes = 0
         self.targets = needs.create_targets(np.empty((0, 3)))
         self._last_pose = np.full(3, np.inf), np.zeros(3)
+        self._noise = NoiseEstimator()
         self.sweep_distance_m = 0.0
         """Horizontal, for the latest frame's sensor."""
         self.focal_length = 0.0
@@ -89,23 +91,26 @@ class VerificationStore:
         self.sweep_distance_m, self.focal_length = max_distance_m - self.pixel_m, min(fx, fy)
         if len(self.targets):
             self._age_targets(frame)
+        depth = np.ascontiguousarray(frame.depth)
+        self._noise.add_frame(depth, MAX_DISTANCE_M)
         camera = frame_evidence.Camera(
             (x, y, z),
             frame.rotation.astype(np.float32, order="C"),
             (fx, fy, cx, cy),
             max_distance_m,
             self.pixel_m,
+            self._noise.scale,
             *self._record_pose(frame),
         )
-        depth = np.ascontiguousarray(frame.depth)
-        kinds = count_thin_support(depth, fx, frame_evidence.AGREEMENT_FACTOR)
+        factor = 1 + camera.noise_scale * frame_evidence.AGREEMENT_SHARE
+        kinds = count_thin_support(depth, fx, factor)
         tile_m, band = self._grid.tile_size_m[0], math.floor(z / BAND_M + 0.5)
         reach_m = max_distance_m + 2 * self.pixel_m
         low = np.array([(x - reach_m) // tile_m, (y - reach_m) // tile_m, band - _BAND_REACH], int)
         high = np.array([(x + reach_m) // tile_m, (y + reach_m) // tile_m, band], int)
         window = self.create_window(low, high)
         return_counts = np.zeros(window.pages.shape, np.uint8)
-        frame_evidence.classify_returns(camera, depth, kinds, window, return_counts)
+        frame_evidence.classify_returns(camera, depth, kinds, window, return_counts, factor)
         is_missing = (return_counts >= _MIN_PAGE_RETURN_COUNT) & (window.pages < 0)
         if is_missing.any():
             for key in np.argwhere(is_missing) + low:
