@@ -10,6 +10,7 @@ from testbed.cli.drivers import SITE
 from testbed.runtime.fakes import create_hosts
 from tilemesh.cli.main import app
 from tilemesh.runtime.deployment.deployment import plan_deployment
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.loader import parse_scenario
 from tilemesh.world.world import build_world
@@ -42,4 +43,4 @@ def age_launch_record(directory, name, off_s, has_rebooted=False):
     """Make it look as if the node had stopped `off_s` earlier."""
     record = json.loads((path := directory.path / "launches" / f"{name}.json").read_text())
     record["uptime_s"] -= off_s
-    path.write_text(json.dumps(record | ({"system_boot_id": "earlier"} if has_rebooted else {})))
+    write_checked_json(path, record | ({"system_boot_id": "earlier"} if has_rebooted else {}))

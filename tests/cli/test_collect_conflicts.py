@@ -20,6 +20,7 @@ from tilemesh.protocol.messages import Quality
 from tilemesh.protocol.versions import EPOCH_STRIDE
 from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.node_records import select_last_source
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.runtime.tablet_views import read_tablet_views
@@ -75,7 +76,7 @@ def test_markers_of_an_earlier_release_are_not_merged_by_id(hosts, is_backup):
     start_tablets(old, new, is_backup)
     for directory, t, text in ((old, 1, "old"), (new, 11, "new")):
         path = directory.path / "plan.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"format_version": 3}))
+        write_checked_json(path, json.loads(path.read_text()) | {"format_version": 3})
         path = directory.get_node_directory("tablet") / annotations.DATABASE_NAME
         with closing(sqlite3.connect(path)) as database:
             database.executescript(f"""

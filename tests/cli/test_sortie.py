@@ -26,6 +26,7 @@ from tilemesh.runtime.deployment.collection import collect_run
 from tilemesh.runtime.deployment.deployment import plan_deployment, run_config
 from tilemesh.runtime.deployment.node_config import load_config
 from tilemesh.runtime.deployment.shared_clock import read_min_time
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.options import RunOptions
 from tilemesh.runtime.processes.process_tools import fork_process
@@ -77,7 +78,7 @@ def test_a_later_sortie_continues_the_map_on_hardware(bench, tmp_path):
     first_views, drones = read_views(bench.directory), RunDirectory(tmp_path / "drones")
     for directory, name in (bench.directory, "tablet"), (bench.other, "tablet-1"):
         path = directory.path / "launches" / f"{name}.json"
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"system_boot_id": "earlier"}))
+        write_checked_json(path, json.loads(path.read_text()) | {"system_boot_id": "earlier"})
         os.utime(path, (path.stat().st_mtime - 50_000,) * 2)  # Their system clocks are wrong.
     options = "--output", drones.path, "--drones", 6, "--start-in", 20
     with pytest.raises(ScenarioError, match="State with --off-for"):

@@ -37,7 +37,7 @@ from tilemesh.evaluation.scoring.ground_truth import GroundTruth
 from tilemesh.evaluation.scoring.scores import Failure, FloorScore, ScoreSample
 from tilemesh.evaluation.scoring.scoring_process import ScoringError, ScoringProcess
 from tilemesh.evaluation.scoring.tablet_scorer import TabletScorer
-from tilemesh.runtime.json_files import write_json
+from tilemesh.runtime.json_files import write_checked_json, write_json
 from tilemesh.runtime.records import Counters, Telemetry
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.world.world import build_world
@@ -267,7 +267,7 @@ def test_run_of_another_model_or_world_is_refused(run_copy):
     write_json(run_copy.path / "scenario.json", replace(scenario, building=building))
     with pytest.raises(api.ScenarioError, match="no longer gives the tile grid"):
         api.evaluate_mission(run_copy.path)
-    write_json(run_copy.path / "plan.json", plan | {"merge_rule": "mean"})
+    write_checked_json(run_copy.path / "plan.json", plan | {"merge_rule": "mean"})
     for command in ("replay", "audit", "report"):
         with pytest.raises(api.ScenarioError, match="was flown with model"):
             CliRunner().invoke(app, [command, str(run_copy.path)], catch_exceptions=False)

@@ -161,6 +161,13 @@ def test_shortened_archive_of_the_only_tablet_is_named(directory, frame_count):
     assert "tablet has a damaged archive of sortie 1" in mismatch
 
 
+@pytest.mark.parametrize(("name", "sortie"), [("node.archive", 0), ("node.archive-1", 1)])
+def test_replay_names_a_deleted_archive(directory, name, sortie):
+    (directory.path / "nodes/tablet" / name).unlink()
+    mismatches = replay_run(directory.path).mismatches
+    assert any(f"tablet has a damaged archive of sortie {sortie}" in text for text in mismatches)
+
+
 def test_new_tablet_names_the_sortie_whose_logs_it_lacks(tmp_path):
     outage = {"at_s": 1000, "kind": "out_of_range", "target": "tablet", "duration_s": 200}
     keys = KEYS | {"tablets": [{"start_s": 1001}], "faults": [outage]}

@@ -20,6 +20,7 @@ from tilemesh.hardware import Detection, FlightPhase, LaunchError
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.nodes.tablet.tile_times import TileTimes
 from tilemesh.runtime.deployment.deployment import plan_deployment
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.launch.clock import MonotonicClock
 from tilemesh.runtime.launch.files import LaunchFiles
 from tilemesh.runtime.run_directory import RunDirectory
@@ -183,7 +184,7 @@ def test_tablet_says_when_no_clock_has_measured_its_outage(flying_bench, has_reb
     bench, path = flying_bench, flying_bench.directory.path / "launches" / "tablet.json"
     bench.stop_nodes()
     if has_rebooted:
-        path.write_text(json.dumps(json.loads(path.read_text()) | {"system_boot_id": "earlier"}))
+        write_checked_json(path, json.loads(path.read_text()) | {"system_boot_id": "earlier"})
     for _ in range(2):  # A later restart does not measure it either.
         bench.start_node("tablet", 0, launch="resume")
         bench.run_for(4)

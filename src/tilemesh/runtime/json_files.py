@@ -1,10 +1,11 @@
 """Typed JSON files. Any failure to read one is a `ScenarioError` that names the file."""
 
 import os
+import zlib
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, Final, TypeVar
 
 import msgspec
 
@@ -12,6 +13,8 @@ from tilemesh.runtime.disk import sync_path
 from tilemesh.scenario.errors import ScenarioError
 
 Document = TypeVar("Document")
+
+_CHECKSUM_KEY: Final = "checksum"
 
 
 class _Header(msgspec.Struct):
@@ -40,6 +43,17 @@ def write_json(path: Path, value: object) -> None:
     replace_file(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n")
 
 
+def write_checked_json(path: Path, value: object) -> None:
+    """Write an object with a checksum of its other keys, which `read_json` verifies."""
+    document = msgspec.json.decode(msgspec.json.encode(value))
+    write_json(path, document | {_CHECKSUM_KEY: _compute_checksum(document)})
+
+
+def _compute_checksum(document: dict[str, Any]) -> int:
+    content = {key: value for key, value in document.items() if key != _CHECKSUM_KEY}
+    return zlib.crc32(msgspec.json.encode(content, order="sorted"))
+
+
 def write_private_json(path: Path, value: object) -> None:
     """Write a new file that only its owner can read. Others may hold an existing one open."""
     path.unlink(missing_ok=True)
@@ -48,10 +62,22 @@ def write_private_json(path: Path, value: object) -> None:
 
 
 def read_json(path: Path, document_type: type[Document]) -> Document:
+    """Verify the checksum if the file has one. Those of earlier releases have none."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=document_type)
-    except (OSError, msgspec.DecodeError) as error:
+        data = path.read_bytes()
+        if f'"{_CHECKSUM_KEY}"'.encode() in data and document_type is not _Header:
+            _verify_checksum(path, msgspec.json.decode(data, type=dict[str, Any]))
+        return msgspec.json.decode(data, type=document_type)
+    except (OSError, UnicodeDecodeError, msgspec.DecodeError) as error:
         raise ScenarioError(f"cannot read {path}: {error}") from error
+
+
+def _verify_checksum(path: Path, document: dict[str, Any]) -> None:
+    if _CHECKSUM_KEY in document and document[_CHECKSUM_KEY] != _compute_checksum(document):
+        raise ScenarioError(
+            f"{path} is damaged: its content does not match its {_CHECKSUM_KEY}. Copy the file "
+            "again from the directory that `plan` or `sortie` wrote, or from a backup"
+        )
 
 
 def read_format_version(path: Path) -> int:

@@ -6,7 +6,6 @@ incomplete last line, so they are safe during a run and after a crash.
 
 import glob
 import sqlite3
-import zlib
 from collections.abc import Iterator, Mapping
 from contextlib import ExitStack, closing, contextmanager
 from itertools import count, takewhile
@@ -23,6 +22,7 @@ from tilemesh.runtime.json_files import (
     read_format_version,
     read_json,
     read_versioned_json,
+    write_checked_json,
     write_json,
 )
 from tilemesh.runtime.records import FORMAT_VERSION, RunRecord, Telemetry
@@ -93,7 +93,7 @@ class RunDirectory:
         plan = msgspec.structs.replace(plan, earlier_plans=())
         document = {"format_version": _PLAN_FORMAT_VERSION, **msgspec.to_builtins(plan)}
         del document["joined"], document["earlier_plans"]  # Those sorties have their own files.
-        write_json(path, document)
+        write_checked_json(path, document)
 
     def _get_plan_path(self, sortie: int) -> Path:
         return self.path / (f"sorties/plan-{sortie}.json" if sortie else "plan.json")
@@ -215,11 +215,6 @@ class RunDirectory:
 def _read_later_plan(path: Path, earlier_plans: list[MissionPlan]) -> MissionPlan:
     """A plan of version 5 may lack `earlier_numbers`."""
     plan = read_versioned_json(path, MissionPlan, _PLAN_FORMAT_VERSION)
-    if plan.sortie.manifest and zlib.crc32(plan.sortie.manifest) != plan.sortie.checkpoint_digest:
-        raise ScenarioError(
-            f"{path} is damaged: its manifest does not match its checkpoint_digest. Copy it again "
-            "from another tablet, or from the sortie's directory"
-        )
     sorties = (earlier.sortie for earlier in earlier_plans)
     numbers = plan.sortie.earlier_numbers or tuple(s.number for s in sorties if s.has_logs)
     sortie = msgspec.structs.replace(plan.sortie, earlier_numbers=numbers)

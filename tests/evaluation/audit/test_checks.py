@@ -16,6 +16,7 @@ from tilemesh.model.scene_model import SceneModel
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import RestoredDelta, Submit
 from tilemesh.replication.storage import store
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.records import FaultRecord
 
 REPLICAS = ("replica-001", "replica-002", "replica-003")
@@ -175,7 +176,7 @@ def test_replica_applied_a_delta_twice(run_copy):
 
 def test_replica_merged_a_stale_delta(run_copy):
     plan = json.loads((run_copy.path / "plan.json").read_text()) | {"max_base_age": 0}
-    (run_copy.path / "plan.json").write_text(json.dumps(plan))
+    write_checked_json(run_copy.path / "plan.json", plan)
     assert_violation(run_copy, 4, "was acknowledged on a base")
     assert replay_run(run_copy.path).mismatches
 

@@ -26,7 +26,7 @@ def scenario(tmp_path):
 def test_plan_of_the_second_release_flies(tmp_path):
     plan_deployment(world := create_world(3600), create_hosts(1), tmp_path, 0, OPTIONS)
     document = json.loads((tmp_path / "plan.json").read_text()) | {"format_version": 2}
-    for key in ("has_floor_shards", "node_hosts", "model_hash", "duration_s"):
+    for key in ("has_floor_shards", "node_hosts", "model_hash", "duration_s", "checksum"):
         del document[key]
     (tmp_path / "plan.json").write_text(json.dumps(document))
     assert run_config(tmp_path / "configs/host-0.json", world, OPTIONS).end_reason == "stopped"

@@ -29,6 +29,7 @@ from tilemesh.graphics.raycast import MeshRayCaster
 from tilemesh.model.verification.layer import Verdict
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.geometry import TileGrid
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
@@ -351,7 +352,7 @@ def test_command_exits_2_without_a_run(tmp_path, arguments):
 def test_map_of_another_model_is_refused(run_directory, tmp_path):
     plan = json.loads((run_directory / "plan.json").read_text())
     other_rule = "mean" if plan["merge_rule"] == "prior" else "prior"
-    (run_directory / "plan.json").write_text(json.dumps({**plan, "merge_rule": other_rule}))
+    write_checked_json(run_directory / "plan.json", {**plan, "merge_rule": other_rule})
     with pytest.raises(ValueError, match="flown with model"):
         export_map(run_directory, tmp_path / "map.ply")
 

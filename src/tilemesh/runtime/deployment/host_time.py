@@ -8,7 +8,7 @@ from typing import Final
 
 import msgspec
 
-from tilemesh.runtime.json_files import read_json, write_json
+from tilemesh.runtime.json_files import read_json, write_checked_json
 from tilemesh.runtime.launch.clock import measure_age, read_system_boot_id, read_uptime
 from tilemesh.runtime.run_directory import RunDirectory
 from tilemesh.scenario.errors import ScenarioError
@@ -37,7 +37,7 @@ def write_host_time(
         outage_at_s = earlier.outage_at_s
     record = HostTime(mission_s, read_system_boot_id(), read_uptime(), outage_at_s)
     with suppress(OSError):
-        write_json(directory.path / HOST_TIME_NAME, record)
+        write_checked_json(directory.path / HOST_TIME_NAME, record)
 
 
 def read_host_record(directory: RunDirectory) -> HostTime | None:

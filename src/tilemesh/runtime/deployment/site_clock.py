@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.runtime.deployment.host_time import HOST_TIME_NAME, HostTime, read_host_record
-from tilemesh.runtime.json_files import write_json
+from tilemesh.runtime.json_files import write_checked_json
 from tilemesh.runtime.launch.clock import read_system_boot_id, read_uptime
 from tilemesh.runtime.launch.files import LaunchFiles, LaunchRecord
 from tilemesh.runtime.run_directory import RunDirectory
@@ -87,7 +87,7 @@ class SiteClock:
         if self._is_simulated:
             boot_id, uptime_s = read_system_boot_id(), read_uptime() - age_s
             host_record = HostTime(lower_bound_s, boot_id, uptime_s, outage_at_s, is_estimated)
-            write_json(target.path / HOST_TIME_NAME, host_record)
+            write_checked_json(target.path / HOST_TIME_NAME, host_record)
             return
         for node_id in self._node_records.keys() & self._plan.tablet_ids:
             record = replace(self._node_records[node_id], mission_s=lower_bound_s)

@@ -17,7 +17,7 @@ from tilemesh.nodes.factory import initialize_node_disk
 from tilemesh.protocol.mission import PLANNED_LAUNCH_ID, MissionPlan
 from tilemesh.runtime.deployment.shared_clock import read_min_time
 from tilemesh.runtime.disk import SqliteDisk, sync_path
-from tilemesh.runtime.json_files import read_json, write_json
+from tilemesh.runtime.json_files import read_json, write_checked_json, write_json
 from tilemesh.runtime.launch.beacons import PLANNED_LAUNCH, Launch
 from tilemesh.runtime.launch.clock import measure_age, read_system_boot_id, read_uptime
 from tilemesh.runtime.line_files import get_quarantine_path
@@ -117,7 +117,7 @@ class LaunchFiles:
             sync_path(self._directory.path)
         uptime_s = read_uptime() - age_s
         record = replace(record, system_boot_id=read_system_boot_id(), uptime_s=uptime_s)
-        write_json(self._path, record)
+        write_checked_json(self._path, record)
         self.record = record
 
     def _get_archive(self, launch_id: int, index: int) -> RunDirectory:
