@@ -20,6 +20,7 @@ Scoring, audits, baselines and reports.
 | [field-after-the-redesigns](decisions/field-after-the-redesigns.md) | `field` before and after the redesigns |
 | [time-breakdown](decisions/time-breakdown.md) | Where the time of the main job goes, by phase and machine |
 | [field-after-the-fixes](decisions/field-after-the-fixes.md) | `field` after the fixes of lost data, flight and verification |
+| [limit-missions](decisions/limit-missions.md) | The missions at the limits |
 
 ## Bugs
 
