@@ -16,7 +16,7 @@ from testbed.replication.copies import stall_applies
 from testbed.replication.fakes import zero_redo_log
 from tilemesh.nodes.factory import create_node
 from tilemesh.protocol.messages import Outcome, Status, Submit
-from tilemesh.replication.admission import writes
+from tilemesh.replication.admission import apply_gate, writes
 from tilemesh.replication.admission.spread import is_spread
 from tilemesh.replication.raft.messages import Append
 from tilemesh.replication.sharding.placement import plan_shards
@@ -91,6 +91,7 @@ class DisturbedSimulator(Simulator):
         stalls = self._case.apply_stalls
         with (
             stall_applies(lambda: any(s.start_s <= self.now < s.end_s for s in stalls)),
+            mock.patch.object(apply_gate, "is_spread", self._is_spread),
             mock.patch.object(writes, "is_spread", self._is_spread),
         ):
             return super().run()

@@ -14,6 +14,7 @@ from tilemesh.nodes.tablet.feed_receiver import FeedReceiver
 from tilemesh.nodes.tablet.map_writer import MapWriter
 from tilemesh.nodes.tablet.node import Tablet
 from tilemesh.protocol.messages import Status
+from tilemesh.replication.admission.apply_gate import ApplyGate
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft import reconfiguration
@@ -50,7 +51,7 @@ def acknowledge_one_copy(patch):
     def commit_last_index(self, now):
         advance_commit(self, now)
         if self.may_commit:
-            self._log.advance_commit(self._log.last_index)
+            self._log.advance_applicable_index(self._log.last_index)
 
     patch.setattr(Leader, "advance_commit", commit_last_index)
     patch.setattr(Leader, "is_stored", lambda self, index, min_round=0: True)
@@ -146,6 +147,7 @@ def write_in_one_pack(patch):
     """Shards start at the entrance, and acknowledge while their members fly side by side."""
     patch.setattr(ElectionDelay, "is_over", lambda self, now: True)
     patch.setattr(WriteServer, "check_spread", lambda self, now: True)
+    patch.setattr(ApplyGate, "_is_safe", lambda self, index: True)
 
 
 def launch_with_odd_voter_count(patch):

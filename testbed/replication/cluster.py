@@ -24,13 +24,16 @@ from testbed.replication.fakes import (
 from testbed.replication.healing import is_healed
 from tilemesh.protocol.messages import Outcome, Status, Submit
 from tilemesh.protocol.mission import TABLET_ID
-from tilemesh.replication.raft.messages import AppendReply
+from tilemesh.replication.archive.messages import ArchiveNotice
+from tilemesh.replication.raft.messages import Append, AppendReply
 from tilemesh.replication.service import ReplicationService
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage.store import initialize_disk
 from tilemesh.replication.wire import CopyReport, decode_message, encode_message
 from tilemesh.replication.witness import WitnessService, initialize_witness
 
+_OPERATOR_MESSAGES = CopyReport | ArchiveNotice
+"""The tablet only votes here."""
 BEACON_INTERVAL_S = 2
 TABLET_TICK_S = 0.5
 
@@ -76,6 +79,11 @@ class Cluster:
         self._floor_times = defaultdict(dict)
         """By replica and floor, when it last sent a confirmation or an outcome from there."""
         self._submitted_at = {}
+        self._entry_holders = defaultdict(set)
+        """By the start of a payload, the replicas that have sent or received its entry."""
+        self._holder_floors = defaultdict(dict)
+        """Like `_floor_times`, for appends and their replies."""
+        self._appended_at = {}
         self._commits = {}
         self._events = []
         self._order = itertools.count()
@@ -221,6 +229,8 @@ class Cluster:
             self._floor_times[source][self.plan.get_floor(self.nodes[source].position[2])] = (
                 self.now
             )
+        if isinstance(message, Append | AppendReply):
+            self._record_holder_floor(source)
         if isinstance(message, Submit):
             self._submitted_at.setdefault(message.delta_id, self.now)
         if (
@@ -245,6 +255,28 @@ class Cluster:
             if t >= self._submitted_at[delta_id]
         }
         return max(floors) - min(floors) >= min(2, len(self.plan.floor_levels_m) // 2)
+
+    def _record_holder_floor(self, node_id):
+        floor = self.plan.get_floor(self.nodes[node_id].position[2])
+        self._holder_floors[node_id][floor] = self.now
+
+    def _record_entry_holders(self, source, destination, append):
+        for command in (entry.command for entry in append.entries if entry.command):
+            self._entry_holders[key := command.payload[: PAYLOAD.size]] |= {source, destination}
+            self._appended_at.setdefault(key, self._submitted_at.get(command.delta_id, 0))
+
+    def check_applied_spread(self, payload):
+        """Any applied version may be read, so its entry must have reached a distant floor."""
+        if self.plan.placement == "same_floor":
+            return
+        floors = {
+            floor
+            for holder in self._entry_holders[payload]
+            for floor, t in self._holder_floors[holder].items()
+            if t >= self._appended_at[payload]
+        }
+        min_distance = max(1, min(2, len(self.plan.floor_levels_m) // 2))
+        assert max(floors) - min(floors) >= min_distance, "applied within one collapse"
 
     def _has_delta(self, node_id, shard, delta_id):
         query = "SELECT 1 FROM log WHERE shard = ? AND instr(record, ?) ORDER BY log_index DESC"
@@ -288,10 +320,12 @@ class Cluster:
         elif self.now < replica.paused_until_s:
             wait_s = replica.paused_until_s - self.now + 1e-6
             self.schedule(wait_s, self._deliver, source, destination, message)
-        elif replica.service and not isinstance(message, CopyReport):  # The tablet only votes here.
+        elif replica.service and not isinstance(message, _OPERATOR_MESSAGES):
             self._record_frame(source, destination)
             self._record_frame(destination, source)
             self._copies.record_delivery(source, destination, message)
+            if isinstance(message, Append):
+                self._record_entry_holders(source, destination, message)
             try:
                 replica.service.handle_message(self.now + replica.clock_offset_s, source, message)
             except PowerLossError:
@@ -346,6 +380,9 @@ class Cluster:
             tile, version = PAYLOAD.unpack(merge.payload)[0], merge.state.version
             if self._may_diverge(self.placement.tile_shards[tile]):
                 continue
+            if (tile, version) not in self.merges:
+                self._record_holder_floor(replica.node_id)
+                self.check_applied_spread(merge.payload)
             assert self.merges.setdefault((tile, version), merge) == merge, "replicas diverged"
             first_version = self.payload_versions.setdefault(merge.payload, version)
             assert first_version == version, "a delta was applied twice"

@@ -1,6 +1,7 @@
 """Bugs that the fault search must catch. Most replace one method of the product."""
 
 from tilemesh.replication import witness
+from tilemesh.replication.admission import apply_gate
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft import election, quorum, reconfiguration
@@ -125,6 +126,7 @@ SEAL_MUTATIONS = {
 OLD_DISKS_MUTATION = (Election, "has_committed_entries", ignore_silent_member)
 ONE_OLD_DISK_MUTATION = (quorum, "tolerates_two_old_disks", lambda *_: True)
 NO_SPREAD_MUTATION = (WriteServer, "check_spread", lambda self, now: True)
+EARLY_APPLY_MUTATION = (apply_gate, "is_spread", lambda plan, floors: True)
 
 FORGETFUL_TABLET_MUTATION = (witness._WitnessLog, "save_record", lambda self: None)
 """It needs a replica's rollback beside the tablet's restart, so `test_restarts.py` scripts it."""

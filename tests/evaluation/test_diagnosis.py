@@ -99,7 +99,7 @@ def test_full_disks_are_named(tmp_path):
 
 
 def test_withheld_acknowledgements_are_named(tmp_path, monkeypatch):
-    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: [0])
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda *_: [0])
     report, summary = run_tiny_mission(
         tmp_path, 'faults=[{at_s=1, kind="destroy", target="tablet"}]'
     )

@@ -2,7 +2,9 @@ import re
 
 import pytest
 
+from testbed.replication.cluster import Cluster
 from testbed.replication.mutations import (
+    EARLY_APPLY_MUTATION,
     HEALING_MUTATIONS,
     MUTATIONS,
     NO_SPREAD_MUTATION,
@@ -92,7 +94,15 @@ def test_moves_and_double_losses_break_no_promise_and_heal():
 
 def test_search_catches_an_acknowledgement_within_one_collapse(monkeypatch):
     monkeypatch.setattr(*NO_SPREAD_MUTATION)
-    with pytest.raises(AssertionError, match="within one collapse"):
+    monkeypatch.setattr(*EARLY_APPLY_MUTATION)
+    monkeypatch.setattr(Cluster, "check_applied_spread", lambda self, payload: None)
+    with pytest.raises(AssertionError, match="acknowledged within one collapse"):
+        run_seeds(0, 4, HealingSearch)
+
+
+def test_search_catches_an_apply_within_one_collapse(monkeypatch):
+    monkeypatch.setattr(*EARLY_APPLY_MUTATION)
+    with pytest.raises(AssertionError, match="applied within one collapse"):
         run_seeds(0, 4, HealingSearch)
 
 

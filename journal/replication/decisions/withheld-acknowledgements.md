@@ -93,11 +93,11 @@ No scout shed a sample. A hall of `field`'s size is unflown.
 
 The tablet receives every delta besides the views, which is the cost. What limits the latency is one segment of 1.5 kB per shard and round trip, about 10 entries a second. Larger segments are untried.
 
-## A version that was read can still vanish
+## A version that was read could vanish
 
-Readers see a withheld delta. If a collapse then takes its copies, no log has that version. Its scout submits the samples again, and the tablet's view is merged, but the audit cannot verify the read.
+Readers saw a withheld delta. If a collapse then took its copies, no log had that version.
 
-`experiments/apply_after_spread.patch` lets a leader apply only what is spread or archived. `field-demo`, simulated, one run each, without and with it:
+A first patch let a leader apply only what is spread or archived. `field-demo`, simulated, one run each, without and with it:
 
 | Case | Usable, s | Acknowledged | Refused |
 |---|---|---|---|
@@ -107,8 +107,7 @@ Readers see a withheld delta. If a collapse then takes its copies, no log has th
 
 No scout shed a sample in the last case. That is a smaller cost than I had expected. My first patch also held back a leader's first, empty entry, and then nothing was ever written.
 
-It is not a fix yet. Followers apply by the commit index and serve reads, so they need a second index from the leader, and a new leader must not apply what it inherits. A scout's tile also stays blocked while its delta waits, which is
-what `WITHHELD` was made to avoid, and a longer outage is untried. `test_version_that_was_read_survives_a_collapse` shows the fault as an expected failure.
+It did not cover followers or a new leader. [The finished change](../bugs/collapse-took-a-version-that-was-read.md) does, and replaces the patch.
 
 ## Two restarted members
 

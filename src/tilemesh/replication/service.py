@@ -243,7 +243,7 @@ class ReplicationService:
         return [shard_id for shard_id, shard in self._shards.items() if shard.group.leader]
 
     def confirm_index(self, shard_id: int, callback: Callable[[int], None]) -> bool:
-        """Call back with an index that includes every commit before this call.
+        """Call back with an index that includes every apply before this call.
 
         Return False if this replica does not lead the shard, or has too many such calls waiting.
         """
@@ -252,7 +252,7 @@ class ReplicationService:
             return False
         self._touched_shards[shard_id], self._deadline_s = shard, self._now
         log = shard.log
-        return leader.confirm_index(leader.max_commit_index, lambda _: callback(log.client_index))
+        return leader.confirm_index(leader.max_read_index, lambda _: callback(log.client_index))
 
     def get_shard_info(self, now: float, shard_id: int) -> ShardInfo | None:
         """Return None unless this replica is a member of the shard."""

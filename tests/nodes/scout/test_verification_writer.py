@@ -8,6 +8,7 @@ from tilemesh.model.verification.store import VerificationStore
 from tilemesh.nodes.scout import verification_writer
 from tilemesh.nodes.scout.verification_writer import VerificationWriter
 from tilemesh.nodes.tablet.archiver import Archiver
+from tilemesh.replication.admission import apply_gate
 from tilemesh.replication.raft.leader import Leader
 
 
@@ -32,7 +33,8 @@ def test_frames_are_evidence_on_a_small_site_or_with_the_permit(
 
 def test_late_error_radius_is_written_once_while_it_is_withheld(start_swarm, monkeypatch):
     monkeypatch.setattr(Archiver, "record_withholding", lambda *_: None)
-    monkeypatch.setattr(Leader, "list_copy_floors", lambda _: [0])
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda *_: [0])
+    monkeypatch.setattr(apply_gate, "is_spread", lambda *_: True)  # They gather after the apply.
     swarm = start_swarm("swarm.replicas=5", "swarm.drones=7")
     swarm.run_for(15)
     writer = swarm.get_node(swarm.scout_ids[0])._verification

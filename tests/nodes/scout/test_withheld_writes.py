@@ -8,6 +8,7 @@ from testbed.nodes.recoveries import approve_stalls, find_busiest_shard
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.archiver import Archiver
 from tilemesh.protocol.messages import Outcome, OutcomeQuery, Status
+from tilemesh.replication.admission import apply_gate
 from tilemesh.replication.archive.messages import ArchiveReply
 from tilemesh.replication.raft.leader import Leader
 
@@ -16,10 +17,14 @@ SWARM = ("swarm.replicas=5", "swarm.drones=9")
 
 @pytest.fixture
 def floors(monkeypatch):
-    """The floors that every leader takes its members to be on. The tablet archives nothing."""
+    """The floors that every leader takes its members to be on, after it has applied an entry.
+
+    The tablet archives nothing.
+    """
+    monkeypatch.setattr(apply_gate, "is_spread", lambda *_: True)
     monkeypatch.setattr(Archiver, "record_withholding", lambda *_: None)
     floors = [0]
-    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: floors)
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda *_: floors)
     return floors
 
 
@@ -68,11 +73,12 @@ def test_tablet_gets_all_evidence_while_scouts_keep_it_and_rarely_ask(start_swar
 def test_copies_that_cannot_spread_are_acknowledged_once_the_tablet_has_archived_them(
     start_swarm, monkeypatch, replica_count
 ):
-    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: [0])
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda *_: [0])
     swarm = start_swarm(f"swarm.replicas={replica_count}", "swarm.drones=9", "drain_s=400")
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, ArchiveReply)
     swarm.run_for(40)
-    assert list_withheld_ids(swarm)
+    assert swarm.read_history("submit")
+    assert not any(record["version"] for record in swarm.read_history("read"))
     assert not swarm.read_history("ack")
     assert swarm.get_node(0)._store.status.withheld_shards
 
@@ -90,7 +96,7 @@ def test_wiped_tablet_archives_idle_shards_again_after_a_change_of_leader(
     start_swarm, monkeypatch, settings
 ):
     """Until then, one collapse would take every copy of their acknowledged deltas."""
-    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: [0])
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda *_: [0])
     swarm = start_swarm(*SWARM, "drain_s=400", *settings)
     swarm.drain()
     swarm.simulator.control._is_drained = lambda now: False
@@ -114,6 +120,21 @@ def test_collapse_of_the_only_floor_takes_no_acknowledged_delta(start_swarm, col
     acknowledged_ids = {ack["delta"] for ack in swarm.read_history("ack")}
     assert acknowledged_ids
     assert acknowledged_ids <= list_archived_ids(swarm)
+
+
+@pytest.mark.parametrize("settings", [(), ("swarm.radio_time_s=300",)])
+@pytest.mark.parametrize("collapse_s", [12, 19])
+def test_collapse_of_the_only_floor_takes_no_version_that_was_read(
+    start_swarm, collapse_s, settings
+):
+    fault = f'faults=[{{at_s={collapse_s}, kind="destroy", target="drones", count=9}}]'
+    swarm = start_swarm(*SWARM, "building.floors=1", fault, *settings)
+    swarm.run_for(collapse_s + 2)
+    submits, archived_ids = swarm.read_history("submit"), list_archived_ids(swarm)
+    counts = Counter(submit["tile"] for submit in submits if submit["delta"] in archived_ids)
+    reads = [record for record in swarm.read_history("read") if record["version"]]
+    assert reads
+    assert all(record["version"] <= counts[record["tile"]] for record in reads)
 
 
 def test_only_floor_is_acknowledged_unasked_and_within_seconds(start_swarm):
@@ -145,7 +166,8 @@ def test_only_floor_is_acknowledged_after_an_outage_of_the_tablet(start_swarm):
     swarm = start_swarm(*SWARM, "building.floors=1", "drain_s=400")
     swarm.simulator.kill_node(0)
     swarm.run_for(60)
-    assert list_withheld_ids(swarm)
+    assert swarm.read_history("submit")
+    assert not any(record["version"] for record in swarm.read_history("read"))
     assert not swarm.read_history("ack")
     states = (
         s for n in swarm.replica_ids for s in swarm.get_node(n).get_status()["shards"].values()

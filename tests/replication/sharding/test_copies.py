@@ -79,7 +79,7 @@ def test_disk_loss_after_its_confirmation_is_the_one_fault_that_the_delta_surviv
 
 
 @pytest.mark.parametrize("is_landed", [False, True])
-def test_copies_on_adjacent_floors_are_read_but_not_acknowledged_until_they_spread(is_landed):
+def test_copies_on_adjacent_floors_are_neither_read_nor_acknowledged_until_they_spread(is_landed):
     cluster = start_pack(9)
     for replica in cluster.replicas.values():
         replica.is_landed = is_landed
@@ -88,9 +88,12 @@ def test_copies_on_adjacent_floors_are_read_but_not_acknowledged_until_they_spre
     client.send_request(cluster.placement.members[0][0], submit)
     cluster.run_until(cluster.is_healed, 9)  # A shard is dormant until its first request.
     for _ in range(10):
-        (outcome,) = client.send_request(cluster.find_leader(), submit, wait_s=30)
-        assert (outcome.status, outcome.version) == (Status.WITHHELD, 1)
-    assert client.send_request(cluster.find_leader(), create_read())[0].view.version == 1
+        outcomes = client.send_request(cluster.find_leader(), submit, wait_s=30)
+        assert all((outcome.status, outcome.version) == (Status.BUSY, 0) for outcome in outcomes)
+    for node_id in cluster.get_configuration().members:
+        assert client.send_request(node_id, create_read())[0].view.version == 0
+    confirmed_read = create_read(min_index=None)
+    assert client.send_request(cluster.find_leader(), confirmed_read)[0].view.version == 0
     assert cluster.list_infos()[cluster.find_leader()].is_withholding
     cluster.replicas[9].position, cluster.replicas[9].is_landed = (30.0, 2.0, 21.0), True
     cluster.run_for(15)
@@ -104,14 +107,14 @@ def test_copies_on_adjacent_floors_are_read_but_not_acknowledged_until_they_spre
 @pytest.mark.parametrize(
     ("floor_count", "floors", "expected_status"),
     [
-        (1, (0, 0, 0, 0, 0), Status.WITHHELD),
-        (2, (0, 0, 0, 0), Status.WITHHELD),
+        (1, (0, 0, 0, 0, 0), None),
+        (2, (0, 0, 0, 0), None),
         (2, (0, 0, 0, 1), Status.APPLIED),
         (3, (1, 1, 1, 1, 2), Status.APPLIED),
-        (4, (1, 1, 1, 2, 2), Status.WITHHELD),
+        (4, (1, 1, 1, 2, 2), None),
         (4, (1, 1, 1, 2, 3), Status.APPLIED),
-        (12, (0, 0, 0, 0, 0), Status.WITHHELD),
-        (12, (0, 0, 0), Status.WITHHELD),
+        (12, (0, 0, 0, 0, 0), None),
+        (12, (0, 0, 0), None),
         (12, (0, 1, 2), Status.APPLIED),
     ],
 )
@@ -125,7 +128,9 @@ def test_acknowledgement_needs_the_spread_that_the_building_calls_for(
     cluster.run_for(60)
     writer.counts.clear()
     cluster.run_for(60)
-    assert writer.counts.keys() == {expected_status}
+    assert writer.counts.keys() == {expected_status} - {None}
+    assert bool(cluster.merges) == (expected_status == Status.APPLIED)
+    assert cluster.get_group(cluster.find_leader()).log.commit_index > 1
 
 
 def test_idle_shard_stops_withholding_once_a_member_has_flown_to_another_floor():
@@ -148,7 +153,8 @@ def test_acknowledgements_stop_when_the_only_distant_member_is_lost():
     lost_at = cluster.now
     cluster.run_for(120)
     assert writer.acknowledged_s[-1] < lost_at + 1
-    assert writer.counts[Status.WITHHELD] > 50
+    assert cluster.list_infos()[cluster.find_leader()].is_withholding
+    assert len(cluster.merges) <= len(writer.acknowledged_s) + 1
 
 
 def test_members_in_a_pack_take_a_landed_one_on_another_floor_before_the_first_acknowledgement():
@@ -184,7 +190,7 @@ def test_two_members_commit_during_a_slow_copy_and_acknowledge_only_after_it(rol
 def test_distant_member_joins_under_continuous_writes_while_acknowledgements_wait_for_it():
     cluster = start_pack(9)
     writers = [Writer(cluster, think_s=0.05) for _ in range(6)]
-    cluster.run_until(lambda: any(writer.counts[Status.WITHHELD] for writer in writers), 20)
+    cluster.run_until(lambda: any(i.is_withholding for i in cluster.list_infos().values()), 20)
     transmit = cluster.transmit
     cluster.transmit = lambda source, to, payload: cluster.schedule(
         1.0 * (9 in (source, to)), transmit, source, to, payload
@@ -229,7 +235,25 @@ def test_idle_shard_asks_for_an_archive_once_its_members_share_a_floor():
     cluster.run_until(lambda: cluster.list_infos()[cluster.find_leader()].is_withholding, 5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="withheld deltas are readable")
+def test_repeated_acknowledgement_is_withheld_once_the_members_share_a_floor():
+    cluster = acknowledge_and_gather_members()
+    (client,) = cluster.clients.values()
+    (outcome,) = client.send_request(cluster.find_leader(), create_submit(client.node_id, 0))
+    assert (outcome.status, outcome.version) == (Status.WITHHELD, 1)
+
+
+def test_successor_does_not_apply_inherited_entries_until_they_spread():
+    cluster = start_pack(9)
+    writers = [Writer(cluster) for _ in range(3)]
+    cluster.run_for(30)
+    cluster.crash_replica(cluster.find_leader())
+    cluster.run_for(60)
+    assert cluster.get_group(cluster.find_leader()).log.commit_index > 3
+    assert not cluster.merges
+    cluster.replicas[9].position, cluster.replicas[9].is_landed = (30.0, 2.0, 21.0), True
+    cluster.run_until(lambda: all(writer.acknowledged_s for writer in writers), 30)
+
+
 def test_version_that_was_read_survives_a_collapse():
     cluster = start_pack(9)
     cluster.replicas[9].position, cluster.replicas[9].is_landed = (30.0, 2.0, 21.0), True

@@ -5,6 +5,7 @@ from playwright.sync_api import expect
 from testbed.browser import wait_until
 from testbed.viewer.swarm import SteppedSwarm, build_small_world
 from tilemesh.nodes.tablet.archiver import Archiver
+from tilemesh.replication.admission import apply_gate
 from tilemesh.replication.raft.leader import Leader
 
 FAULTS = """
@@ -113,7 +114,8 @@ def test_lone_survivor_stays_stalled_and_the_dialog_reopens_unarmed(open_page, t
 
 def test_page_says_while_acknowledgements_are_withheld(open_page, tmp_path, monkeypatch):
     copy_floors = [0]
-    monkeypatch.setattr(Leader, "list_copy_floors", lambda self: copy_floors)
+    monkeypatch.setattr(Leader, "list_copy_floors", lambda *_: copy_floors)
+    monkeypatch.setattr(apply_gate, "is_spread", lambda *_: True)  # They gather after the apply.
     monkeypatch.setattr(Archiver, "record_withholding", lambda *_: None)  # It would end the notice.
     swarm = SteppedSwarm(build_small_world(tmp_path, 2000, ""), tmp_path / "run")
     try:

@@ -106,7 +106,7 @@ def _describe_damage(report: Report) -> Iterator[str]:
         shards = _list_items([f"shard {shard}" for shard in report.withholding_shards])
         yield (
             f"WITHHELD ACKNOWLEDGEMENTS: one collapse could destroy every copy of {shards}, so "
-            "the scouts kept deltas that the map already has. Bring a tablet into contact, or "
+            "the scouts kept deltas that the map may still lack. Bring a tablet into contact, or "
             "land a replica on another floor."
         )
     if report.cut_off_nodes:

@@ -29,6 +29,7 @@ from tilemesh.replication.archive.deadline import (
 )
 from tilemesh.replication.archive.messages import (
     LOG_START,
+    ArchiveNotice,
     ArchiveReply,
     ArchiveRequest,
     LogPosition,
@@ -53,6 +54,7 @@ _QUERY_INTERVAL_S: Final = 15.0
 _SHORT_QUERY_INTERVAL_S: Final = 2.0
 _SPREAD_DELAY_S: Final = 5.0
 """Members in flight mostly spread within this time, which costs less than the log's transfer."""
+_NOTICE_LIFETIME_S: Final = 5.0
 _VERIFY_INTERVAL_S: Final = 60.0
 _logger = logging.getLogger(__name__)
 
@@ -73,6 +75,8 @@ class _ShardProgress:
     """Requests since the leader's last reply."""
     withheld_at: float = math.inf
     """Since when the shard has reported that it withholds its acknowledgements."""
+    noticed_at: float = -math.inf
+    """When its leader last waited for an archive in order to apply entries."""
     is_blocked: bool = False
     """The last request has confirmed less than is archived, for lack of a checkpoint record."""
 
@@ -127,6 +131,14 @@ class Archiver:
     def list_unarchived_shards(self, shards: Iterable[int]) -> list[int]:
         return [n for n in shards if self._count_pending_entries(n)]
 
+    def handle_notice(self, now: float, source: int, notice: ArchiveNotice) -> None:
+        """The next request goes to `source`, which also learns from it what is archived."""
+        if (
+            progress := self._shards.get(notice.shard)
+        ) and source in self._context.plan.replica_ids:
+            progress.known_index = max(progress.known_index, notice.commit_index)
+            progress.noticed_at, progress.source_id = now, source
+
     def handle_reply(self, now: float, source: int, reply: ArchiveReply) -> None:
         """A late reply is archived too, but moves the position only if it continues from there."""
         segment, plan = reply.segment, self._context.plan
@@ -167,7 +179,7 @@ class Archiver:
         if priority_shards:
             fraction = _PRIORITY_RATE_FRACTION
         if needs_tablet_copy(plan):
-            priority_shards = self._led_shards
+            priority_shards |= self._led_shards
             fraction = _PRIORITY_RATE_FRACTION if is_lightly_loaded else _EARLY_RATE_FRACTION
         bytes_per_s = fraction * plan.radio.bytes_per_s
         self._budget_bytes += bytes_per_s * (now - self._polled_at)
@@ -202,6 +214,7 @@ class Archiver:
         backlog_bytes = _TYPICAL_ENTRY_BYTES * (progress.known_index - progress.end.index)
         return (
             now - progress.withheld_at > _SPREAD_DELAY_S
+            or now - progress.noticed_at < _NOTICE_LIFETIME_S
             or backlog_bytes > _PRIORITY_BACKLOG_FRACTION * compute_backlog_limit(plan, now)
             or now >= compute_half_time(plan)
         )
@@ -213,6 +226,8 @@ class Archiver:
             return False
         if progress.request_id is not None:
             return now >= progress.retries.due_at
+        if progress.source_id is not None and now - progress.noticed_at < _NOTICE_LIFETIME_S:
+            return True
         is_behind = progress.known_index > progress.end.index
         if is_behind and (progress.source_id is not None or not progress.miss_count):
             return True

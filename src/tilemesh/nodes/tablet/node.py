@@ -38,7 +38,7 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.versions import get_epoch
-from tilemesh.replication.archive.messages import ArchiveReply
+from tilemesh.replication.archive.messages import ArchiveNotice, ArchiveReply
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.checkpoint.history_messages import HistoryReply, HistoryRequest
@@ -195,6 +195,8 @@ class Tablet(MeshNode):
                 self.operator_state.client.handle_message(now, source, message)
             case ArchiveReply():
                 self._archiver.handle_reply(now, source, message)
+            case ArchiveNotice():
+                self._archiver.handle_notice(now, source, message)
             case HistoryRequest() | HistoryReply():
                 self._copier.handle_message(now, source, message)
             case ChunkRequest() | Chunk():

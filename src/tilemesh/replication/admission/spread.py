@@ -1,4 +1,4 @@
-"""Which copies one collapse can destroy together, and so must not be acknowledged.
+"""Which copies one collapse can destroy together, and so must not be acknowledged or read.
 
 A collapse is taken to destroy the drones on two adjacent floors, or on one floor of up to three.
 Its horizontal extent has no bound, so in a building of one floor only a tablet's archive is safe.
@@ -13,12 +13,8 @@ _COLLAPSE_FLOOR_COUNT: Final = 2
 
 
 def needs_tablet_copy(plan: MissionPlan) -> bool:
-    """Return whether a tablet's archive must be the distant copy of every delta.
-
-    With `radio_time_s`, acknowledgements wait for the archives in any building.
-    """
-    has_one_floor = len(plan.floor_levels_m) == 1
-    return has_one_floor and plan.placement != "same_floor" and plan.radio_time_s is None
+    """Return whether a tablet's archive must be the distant copy of every delta."""
+    return len(plan.floor_levels_m) == 1 and plan.placement != "same_floor"
 
 
 def is_spread(plan: MissionPlan, floors: Collection[int]) -> bool:

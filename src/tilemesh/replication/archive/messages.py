@@ -65,4 +65,11 @@ class ArchiveReply(Message, frozen=True, tag=181):
     """The sender's live leader, which acknowledges only what it knows to be archived."""
 
 
-ARCHIVE_MESSAGE_TYPES: Final = (ArchiveRequest, ArchiveReply)
+class ArchiveNotice(Message, frozen=True, tag=182):
+    """The leader applies its entries up to `commit_index` only once a tablet has archived them."""
+
+    shard: Unsigned
+    commit_index: Unsigned
+
+
+ARCHIVE_MESSAGE_TYPES: Final = (ArchiveRequest, ArchiveReply, ArchiveNotice)

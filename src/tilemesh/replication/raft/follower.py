@@ -142,7 +142,7 @@ class Follower:
                 log.truncate_entries(index)
             log.append_entry(entry)
         self.match_index = max(self.match_index, index)
-        log.advance_commit(min(append.commit_index, self.match_index))
+        log.advance_applicable_index(min(append.commit_index, self.match_index))
         return True
 
     def _has_entry(self, index: int, term: int) -> bool:

@@ -102,6 +102,11 @@ class Leader:
         return max(self._log.commit_index, self.first_index)
 
     @property
+    def max_read_index(self) -> int:
+        """No replica has applied a later entry."""
+        return max(self._log.applicable_index, self.first_index)
+
+    @property
     def is_configuration_pending(self) -> bool:
         configuration = self._log.configuration
         is_own = configuration.term == self._log.term
@@ -184,10 +189,11 @@ class Leader:
             and progress.replied_round >= min_round
         )
 
-    def list_copy_floors(self) -> list[int]:
-        """Return the floor of this replica, and those that the in-sync followers have reported."""
+    def list_copy_floors(self, index: int = 0) -> list[int]:
+        """Return this replica's floor, and those of the in-sync followers that hold `index`."""
         host = self._host
-        floors = (self.followers[voter.node_id].floor for voter in self._list_in_sync_followers())
+        copies = (self.followers[voter.node_id] for voter in self._list_in_sync_followers())
+        floors = (progress.floor for progress in copies if progress.match_index >= index)
         return [host.plan.get_floor(host.get_position()[2]), *(f for f in floors if f is not None)]
 
     def list_followers_with_flash(self) -> list[int]:
@@ -357,7 +363,7 @@ class Leader:
     def _notify_witness(self, now: float) -> None:
         """Tell the nearest witness of new commits, so that it can expose two old disks."""
         mesh, log = self._host.mesh, self._log
-        if now < self._witness_notice_s or log.commit_index <= self._witness_notice_index:
+        if now < self._witness_notice_s or log.applicable_index <= self._witness_notice_index:
             return
         self._witness_notice_s = now + WITNESS_NOTICE_INTERVAL_S
         witnesses = [
@@ -368,7 +374,7 @@ class Leader:
             and progress.waiting_s == math.inf
         ]
         if witnesses and not self._host.is_radio_busy():
-            self._witness_notice_index = log.commit_index
+            self._witness_notice_index = log.applicable_index
             self._send_heartbeat(now, min(witnesses, key=mesh.estimate_cost))
 
     def _is_retry_due(self, now: float, follower: int) -> bool:
@@ -399,7 +405,7 @@ class Leader:
             return math.inf
         if sequence < self.committed_sequence:
             return -math.inf
-        if commit_index == self._log.commit_index:
+        if commit_index == self._log.applicable_index:
             return math.inf
         delay_s = MAX_COMMIT_NOTICE_DELAY_S * min(1.0, 2 * self._host.mesh.get_load())
         return progress.sent_s + max(_MIN_COMMIT_NOTICE_DELAY_S, delay_s)
@@ -426,7 +432,8 @@ class Leader:
 
     def _request_transfer(self, now: float) -> None:
         log = self._log
-        if self._successor is not None and log.record.applied_index == log.last_index:
+        is_done = log.commit_index == log.last_index and not log.unapplied_count
+        if self._successor is not None and is_done:
             # In the class of the appends, so that it follows the notice of the last commit.
             message = TransferLeadership(log.group, log.term)
             self._host.send_message(self._successor, message, TrafficClass.REPLICATION, priority=0)
@@ -511,13 +518,13 @@ class Leader:
             return
         index = progress.next_index - 1
         progress.heartbeat_s = now
-        progress.sent_commit = self.committed_sequence, log.commit_index
+        progress.sent_commit = self.committed_sequence, log.applicable_index
         heartbeat = Heartbeat(
             log.group,
             log.term,
             index,
             log.get_term(index),
-            log.commit_index,
+            log.applicable_index,
             self.committed_sequence,
             progress.incarnation.nonce,
         )
@@ -536,7 +543,7 @@ class Leader:
             self._round,
             first.next_index - 1,
             log.get_term(first.next_index - 1),
-            log.commit_index,
+            log.applicable_index,
             self.committed_sequence,
             log.configuration if has_configuration else None,
             entries,

@@ -45,6 +45,8 @@ class Log(ABC, Generic[Command]):
         self._random = random
         self.last_index = 0
         self.commit_index = 0
+        self.applicable_index = 0
+        """The last committed entry that may be applied. Only a leader decides to raise it."""
         self.announced_commit = (0, 0)
         """The term and the commit index of the latest leader, whether or not the entry is here."""
         self._term_starts = [0]
@@ -98,8 +100,8 @@ class Log(ABC, Generic[Command]):
 
     @property
     def unapplied_count(self) -> int:
-        """The committed entries that await their apply."""
-        return self.commit_index - self.record.applied_index
+        """The applicable entries that await their apply."""
+        return self.applicable_index - self.record.applied_index
 
     @property
     def has_backlog(self) -> bool:
@@ -148,6 +150,11 @@ class Log(ABC, Generic[Command]):
     def advance_commit(self, index: int) -> None:
         assert index <= self.last_index
         self.commit_index = max(self.commit_index, index)
+
+    def advance_applicable_index(self, index: int) -> None:
+        """`index` is applied on this disk, or a leader has announced it."""
+        self.advance_commit(index)
+        self.applicable_index = max(self.applicable_index, index)
 
     def has_entry(self, index: int, term: int) -> bool:
         """Return whether the log holds the leader's entry of `term` at `index`."""

@@ -91,6 +91,7 @@ class Append(GroupMessage, Generic[Command], frozen=True, tag=33):
     previous_index: Unsigned
     previous_term: Unsigned
     commit_index: Unsigned
+    """The leader's `applicable_index`, which may be below its own commit index."""
     committed_sequence: Unsigned
     """Of the last configuration that was committed in this term."""
     configuration: Configuration | None

@@ -19,6 +19,7 @@ from tilemesh.protocol.messages import (
     Withdrawal,
 )
 from tilemesh.protocol.versions import get_epoch
+from tilemesh.replication.admission.apply_gate import ApplyGate
 from tilemesh.replication.admission.writes import WriteServer
 from tilemesh.replication.archive.server import ArchiveServer
 from tilemesh.replication.context import ReplicaContext
@@ -79,6 +80,7 @@ class Shard:
         )
         self._reads = ReadServer(context, self.log, tiles)
         self.archive_server = ArchiveServer(context, self.log, self.group)
+        self._apply_gate = ApplyGate(context, self.log, self.archive_server)
         self._restorer = Restorer(context, self.log, model)
         self.pending_restorations = PendingRestorations()
         self._gap_repair = GapRepair(context, self.log, now)
@@ -112,7 +114,7 @@ class Shard:
     @property
     def is_withholding(self) -> bool:
         writes = self._get_current_write_server()
-        return writes is not None and writes.is_withholding
+        return writes is not None and (writes.is_withholding or self._apply_gate.lacks_tablet)
 
     @property
     def is_restoring(self) -> bool:
@@ -252,6 +254,7 @@ class Shard:
         due_s = self.group.advance(now)
         if self.group.leader:
             self.log.discard_gaps()
+            self._apply_gate.advance(now, self.group.leader)
         writes, leader = self._get_write_server(), self.group.leader
         if self._deferred_reads and not self.group.is_candidate:
             reads, self._deferred_reads = self._deferred_reads, {}
@@ -365,7 +368,7 @@ class Shard:
     def _handle_read(self, now: float, reader: int, request: ReadRequest) -> None:
         leader = self.group.leader
         if leader and request.min_index is None:
-            index = leader.max_commit_index
+            index = leader.max_read_index
             bounded = msgspec.structs.replace(request, min_index=index)
             if not leader.confirm_index(
                 index, lambda confirmed_s: self._handle_read(confirmed_s, reader, bounded)

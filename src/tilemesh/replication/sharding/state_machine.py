@@ -58,7 +58,7 @@ class StateMachine:
     def apply_entries(self, max_count: int) -> Iterator[tuple[int, Submit, OutcomeRecord]]:
         """Apply committed entries, and yield the index and the outcome of each delta."""
         record = self._log.record
-        last_index = min(self._log.commit_index, record.applied_index + max_count)
+        last_index = min(self._log.applicable_index, record.applied_index + max_count)
         for index, entry in self._log.read_entries(record.applied_index + 1, last_index):
             record.applied_index = index
             if self._log.applied_epoch != self.epoch:

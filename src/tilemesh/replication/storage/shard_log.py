@@ -57,7 +57,7 @@ class ShardLog(Log[Submit]):
         self._intact_count = self._count_intact_entries() if self.gap else 0
         self.record.term = max(self.record.term, self.end[0], context.placement.first_term)
         if self.record.applied_index != store.UNKNOWN_APPLIED_INDEX:
-            self.advance_commit(min(self.record.applied_index, self.last_index))
+            self.advance_applicable_index(min(self.record.applied_index, self.last_index))
         self.incarnation = Incarnation(context.node_id, self.record.copy_id, context.nonce)
         if is_lost:
             self.record.has_lost_state = True
@@ -168,7 +168,8 @@ class ShardLog(Log[Submit]):
             self.archive_count += 1
             self._counters["diverged_logs"] += 1
         if is_committed:
-            first_index, self.commit_index, self.record.has_lost_state = 1, 0, True
+            first_index, self.record.has_lost_state = 1, True
+            self.commit_index = self.applicable_index = 0
             self.record.nonce = self._random.getrandbits(32)
             self.incarnation = Incarnation(
                 self.incarnation.node_id, self.record.copy_id, self.record.nonce

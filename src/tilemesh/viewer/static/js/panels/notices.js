@@ -85,7 +85,7 @@ function* listContactNotices(status) {
   if (status.withheld_floors.length && !status.archive?.is_complete) {
     yield [
       "withheld",
-      `Updates of ${formatFloors(status.withheld_floors)} arrive, but one collapse could destroy ` +
+      `Updates of ${formatFloors(status.withheld_floors)} wait, since one collapse could destroy ` +
         "every saved copy. The scouts keep theirs until a tablet or another floor has one.",
     ];
   }
