@@ -7,6 +7,7 @@ the output of `tilemesh replay --json`, and each tile's version and the CRC-32 o
 import json
 import re
 import signal
+import sqlite3
 import tarfile
 import zlib
 from collections import Counter
@@ -103,6 +104,25 @@ def test_upgraded_disks_replay_the_same_and_their_redo_logs_hold_every_entry(run
     for node_id, logs in expected.items():
         paths[node_id].unlink()
         assert open_disk(node_id, paths[node_id]) == logs
+
+
+@pytest.mark.parametrize("released_run", RELEASED_RUNS[3:])
+@pytest.mark.parametrize("statement", ["UPDATE log SET record = x'00'", "DELETE FROM log"])
+def test_entries_that_were_damaged_before_the_upgrade_are_rebuilt(run_directory, statement):
+    plan = RunDirectory(run_directory).read_plan()
+    paths = {
+        n: run_directory / "nodes" / plan.get_node_name(n) / "node.sqlite" for n in plan.replica_ids
+    }
+    for node_id in (n for n, path in paths.items() if path.exists()):
+        with closing(sqlite3.connect(paths[node_id])) as database, database:
+            expected = {
+                s: list(store.read_entries(database, s)) for s in store.list_shards(database)
+            }
+            assert database.execute(f"{statement} WHERE log_index BETWEEN 2 AND 40").rowcount
+        with closing(SqliteDisk(paths[node_id], plan.flash_bytes, use_fsync=False)) as disk:
+            for _ in DiskOpener(disk, node_id, plan, 1, Counter()).run_steps():
+                pass
+            assert {s: list(store.read_entries(disk.database, s)) for s in expected} == expected
 
 
 def test_api_reads_the_report_and_every_tile(run_directory, released_run):

@@ -81,6 +81,13 @@ class RecordTable(Generic[Value]):
         row = database.execute(self._select, (owner, item)).fetchone()
         return None if row is None else self._decode(owner, item, row[0], self._get_tag(database))
 
+    def read_intact_record(
+        self, database: sqlite3.Connection, owner: int, item: Item
+    ) -> bytes | None:
+        """Return the stored bytes, or None if they are missing or corrupt."""
+        (record,) = database.execute(self._select, (owner, item)).fetchone() or (None,)
+        return record if self._is_intact(owner, item, record, self._get_tag(database)) else None
+
     def scan(
         self, database: sqlite3.Connection, owner: int, first_item: int = 0
     ) -> Iterator[tuple[Item, Value]]:
@@ -147,10 +154,10 @@ class RecordTable(Generic[Value]):
             except (sqlite3.Error, ValueError):
                 continue
             row_ids.remove(row_id)
-            self._copy_intact_row(database, row)
+            self.copy_intact_row(database, row)
         if row_ids:
             for row in self._find_hidden_rows(damaged, row_ids):
-                self._copy_intact_row(database, row)
+                self.copy_intact_row(database, row)
 
     def _find_hidden_rows(self, damaged: sqlite3.Connection, row_ids: set[int]) -> list[Row]:
         """Return those of the unreadable `row_ids` that have the key which the index names."""
@@ -162,7 +169,7 @@ class RecordTable(Generic[Value]):
             hidden_rows = [row[1:] for row in rows if row[:3] in keys]
         return hidden_rows
 
-    def _copy_intact_row(self, database: sqlite3.Connection, row: Row) -> None:
+    def copy_intact_row(self, database: sqlite3.Connection, row: Row) -> None:
         try:
             self._decode(*row)
         except (CorruptRecordError, ValueError, TypeError):
