@@ -168,6 +168,18 @@ def test_replay_names_a_deleted_archive(directory, name, sortie):
     assert any(f"tablet has a damaged archive of sortie {sortie}" in text for text in mismatches)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no other device is left once the radios have stopped",
+)
+def test_acknowledged_deltas_outlast_the_only_tablets_disk_between_sorties(tmp_path):
+    keys = KEYS | {"duration_s": 1002, "faults": [WIPE | {"at_s": 500}]}
+    with patch_landings(None):
+        simulate_incident(tmp_path, *SORTIE_OVERRIDES, **keys)
+    assert audit_run(tmp_path).acknowledged_lost == 0
+
+
 def test_new_tablet_names_the_sortie_whose_logs_it_lacks(tmp_path):
     outage = {"at_s": 1000, "kind": "out_of_range", "target": "tablet", "duration_s": 200}
     keys = KEYS | {"tablets": [{"start_s": 1001}], "faults": [outage]}

@@ -82,4 +82,12 @@ In three of three variants of A, no version was used twice, and the returning re
 fault searches failed, with "the outcome differs from what was applied". That would give an ordinary restart a recovery's weaker promises, and 15 s more without writes, to cover two rollbacks at once. So it is not in the product.
 `tests/replication/raft/test_old_tablet_disk.py` shows A as an expected failure.
 
+**An epoch after each restart of all members** was built too: `experiments/epoch_after_full_restart.patch`. After all three disks were restored once, the next version was then a new one. It is not in the product:
+
+- Every power cut begins an epoch. Of 42 tests of restarts and searches, 8 then saw one after faults within the model.
+- An epoch belongs to one replica, so a new one uses up to `replica_count` of a sortie's `2 * replica_count + 1`. Two power cuts can leave none for the operator's recovery, and the shard then stalls for good.
+- The epoch is chosen from the restored disks. A second restore of the same images can choose it again, and then the versions repeat after all.
+
+`test_version_is_not_used_again_after_every_disk_is_restored` is the expected failure. It saves no delta in any case.
+
 The rule hides three planted bugs of the weaker rule from the search. Their tests now switch it off.

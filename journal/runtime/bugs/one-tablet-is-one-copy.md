@@ -10,3 +10,4 @@ What can be done:
 - `sortie` asks about any log that is not final, and the status lists its sortie for good. My first version excused a single tablet, since it has confirmed every acknowledged delta. That holds only if its disk has kept them.
 
 Tests: `test_shortened_archive_of_the_only_tablet_is_named` in `tests/missions/test_checkpoint_loss.py`, and `tests/viewer/page/test_archive.py`.
+`test_acknowledged_deltas_outlast_the_only_tablets_disk_between_sorties` shows what remains as an expected failure.

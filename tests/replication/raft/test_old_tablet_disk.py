@@ -34,3 +34,19 @@ def test_delta_that_only_a_silent_replica_holds_is_restored():
     cluster.run_for(80)
     cluster.start_all().run_for(90)
     assert remove_epoch(get_version(cluster)) == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a power cut")
+def test_version_is_not_used_again_after_every_disk_is_restored():
+    cluster = start_cluster(3)
+    client = Client(cluster)
+    client.write_versions(2)
+    disks = {node_id: node.disk for node_id, node in cluster.nodes.items()}
+    images = {n: (disk.create_image(), disk.create_redo_image()) for n, disk in disks.items()}
+    lost_version = client.write_delta(50, base_version=2).version
+
+    cluster.recovered_shards.add(0)
+    for node_id, image in images.items():
+        cluster.replace_disk(node_id, *image)
+    cluster.start_all().run_for(30)
+    assert client.write_delta(51, base_version=get_version(cluster)).version > lost_version

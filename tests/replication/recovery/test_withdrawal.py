@@ -74,6 +74,19 @@ def test_refusal_holds_only_in_its_epoch_if_both_sides_of_a_partition_are_recove
     assert get_epoch(later_outcome.version) > get_epoch(outcome.version)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the later survivor knows nothing of the refusal"
+)
+def test_refused_delta_is_not_merged_after_a_further_recovery():
+    cluster, client, leader, survivor = recover_during_partition()
+    submit = create_submit(client.node_id, 0)
+    withdrawal = create_withdrawal(submit, client.send_request(survivor, submit)[-1])
+    *_, outcome = client.send_request(survivor, withdrawal)
+    cluster.get_group(leader).record_client_epoch(cluster.now, withdrawal.epoch)
+    cluster.get_group(leader).force_leadership(cluster.now)
+    assert (outcome.status, heal_partition(cluster)) == (Status.STALE_BASE, 0)
+
+
 def test_restorer_offers_no_entry_that_its_log_has_gained_in_the_current_epoch(cluster, client):
     client.write_versions(1)
     shard = cluster.replicas[cluster.list_followers()[0]].service._shards[0]
