@@ -10,8 +10,9 @@ import tilemesh.cli  # noqa: F401
 
 pytest.register_assert_rewrite("testbed")
 
-from testbed import seeding  # noqa: E402
+from testbed import ports, seeding  # noqa: E402
 from testbed.nodes.swarm import Swarm  # noqa: E402
+from tilemesh.viewer import endpoint  # noqa: E402
 
 # The order of sets of strings and bytes, in the xdist workers and in the programs that tests start.
 os.environ.setdefault("PYTHONHASHSEED", str(seeding.TEST_SEED))
@@ -35,6 +36,8 @@ LONG_TEST_PREFIXES = (
     "tests/replication/test_search.py",
     "tests/runtime/hosts/test_host_faults.py",
     "tests/viewer/navigation/test_seeded_buildings.py",
+    "tests/viewer/page/test_exploration.py",
+    "tests/viewer/page/test_live_swarm.py",
 )
 """Tests that take up to two minutes each, and share no costly fixture."""
 
@@ -67,6 +70,12 @@ def pytest_configure(config):
 def restore_interrupt_handler():
     """A shell's background job ignores SIGINT, and the processes that tests interrupt would too."""
     signal.signal(signal.SIGINT, signal.default_int_handler)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def reserve_endpoint_ports():
+    """`create_endpoint` releases its port, and the server's process binds it seconds later."""
+    endpoint.open_listener = ports.open_reserved_listener
 
 
 @pytest.fixture

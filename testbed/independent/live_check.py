@@ -8,7 +8,7 @@ directory, and a run that is there already is only checked again.
 
 import argparse
 import json
-import random
+import secrets
 import socket
 import subprocess
 import sys
@@ -59,7 +59,7 @@ _VIEW_TIMEOUT_S = 120
 def find_free_ports(port_count):
     """Return the first of `port_count` consecutive ports."""
     while True:
-        first_port = random.choice(_FIRST_PORTS)
+        first_port = secrets.choice(_FIRST_PORTS)
         with ExitStack() as stack:
             try:
                 for port in range(first_port, first_port + port_count):

@@ -48,8 +48,3 @@ def serve_tak(directory, port, settings=""):
         finally:
             process.kill()
             (directory / "taky-mgmt.sock").unlink(missing_ok=True)
-
-
-def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]

@@ -23,10 +23,11 @@ from testbed.browser import (
 )
 from testbed.findings import THERMAL_OVERRIDES
 from testbed.nodes.swarm import build_small_world
+from testbed.ports import reserve_port
 from testbed.viewer.box_maps import PERSON, BoxMap
 from testbed.viewer.clients import create_client
 from testbed.viewer.swarm import SteppedSwarm, advance_mission
-from testbed.viewer.tak import Subscriber, find_free_port, serve_tak
+from testbed.viewer.tak import Subscriber, serve_tak
 from tilemesh.evaluation.run_evaluation import evaluate_run
 from tilemesh.runtime.simulator.simulator import simulate
 from tilemesh.viewer.annotations import AnnotationStore
@@ -237,7 +238,7 @@ def test_tak_gets_people_and_confirmed_voids(run_directory):
 
 def test_tak_server_follows_the_decisions_on_a_person(run_directory, tmp_path):
     AnnotationStore(find_tablet_directory(run_directory)).write_georeference(1, SITE)
-    client, port = create_client(run_directory), find_free_port()
+    client, port = create_client(run_directory), reserve_port()
     person = client.get("/api/findings").json()[0]
     connection = TakConnection(f"tcp://127.0.0.1:{port}", None, None)
     contact = f"detail/contact[@callsign='{person['label']}{{}}, floor {person['floor']}']"
@@ -253,10 +254,10 @@ def test_tak_server_follows_the_decisions_on_a_person(run_directory, tmp_path):
     assert events[0].get("uid") == events[1].get("uid") == events[2].find("detail/link").get("uid")
 
 
-@pytest.fixture(scope="module")
-def swarm(browser, tmp_path_factory):
+@pytest.fixture
+def swarm(browser, tmp_path):
     world = build_small_world(*OVERRIDES, "swarm.navigation=explore", "duration_s=200")
-    swarm = SteppedSwarm(world, tmp_path_factory.mktemp("live") / "run", exchanges_registers=True)
+    swarm = SteppedSwarm(world, tmp_path / "run", exchanges_registers=True)
     yield swarm
     swarm.stop()
 
@@ -264,7 +265,7 @@ def swarm(browser, tmp_path_factory):
 @pytest.mark.parametrize("viewport", [LANDSCAPE, PHONE_PORTRAIT, PHONE_LANDSCAPE])
 def test_one_tap_decides_and_the_rows_stay_in_order(swarm, open_page, viewport):
     tablet = open_page(swarm.endpoint.url, viewport)
-    advance_mission(swarm, tablet, max(swarm.t, 50))
+    advance_mission(swarm, tablet, 50)
     expect(tablet.page.locator("#findings-summary")).to_contain_text("new")
     tablet.page.tap("#findings-summary")
     expect(tablet.page.locator("#legend")).to_contain_text("Not searched for people")
@@ -286,18 +287,7 @@ def test_one_tap_decides_and_the_rows_stay_in_order(swarm, open_page, viewport):
     expect(row).to_contain_text("Not reviewed")
 
 
-@pytest.fixture
-def deterministic_swarm(browser, tmp_path):
-    """It exchanges no registers, whose wall-clock timing would change the flights."""
-    world = build_small_world(*OVERRIDES, "swarm.navigation=explore", "duration_s=200")
-    swarm = SteppedSwarm(world, tmp_path / "run")
-    yield swarm
-    swarm.stop()
-
-
-def test_finding_has_a_picture_and_a_route_and_scouts_look_again(deterministic_swarm, open_page):
-    swarm = deterministic_swarm
-    tablet = open_page(swarm.endpoint.url, LANDSCAPE)
+def test_finding_has_a_picture_and_a_route_and_scouts_look_again(swarm, tablet):
     advance_mission(swarm, tablet, 110)
     tablet.page.tap("#findings-summary")
     row, person = tablet.page.locator("#findings li").first, tablet.fetch_json("findings")[0]
@@ -317,7 +307,7 @@ def test_finding_has_a_picture_and_a_route_and_scouts_look_again(deterministic_s
 
 def test_route_of_a_finding_opens_at_its_result_on_a_phone(swarm, open_page):
     tablet = open_page(swarm.endpoint.url, PHONE_PORTRAIT)
-    advance_mission(swarm, tablet, max(swarm.t, 50))
+    advance_mission(swarm, tablet, 50)
     tablet.page.tap("#findings-summary")
     row = tablet.page.locator("#findings li").nth(2)
     row.locator(".row").tap()

@@ -9,8 +9,9 @@ import msgspec
 import pytest
 from foxglove import Context
 
+from testbed.ports import reserve_port
 from testbed.viewer.clients import MARKER, create_client
-from testbed.viewer.tak import Subscriber, find_free_port, serve_tak
+from testbed.viewer.tak import Subscriber, serve_tak
 from tilemesh.protocol.geometry import TileGrid
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
@@ -88,7 +89,7 @@ def test_tak_removes_a_marker_while_the_tablet_lacks_tiles_or_other_markers(tabl
 
 @pytest.mark.parametrize("restarts_bridge", [False, True])
 def test_later_tak_client_gets_no_deleted_victim(tablet, tmp_path, restarts_bridge):
-    port, marker_id = find_free_port(), tablet.add_marker("Trapped")
+    port, marker_id = reserve_port(), tablet.add_marker("Trapped")
     bridges = [
         (TabletReader(URL), TakConnection(f"tcp://127.0.0.1:{port}", None, None)) for _ in range(2)
     ]

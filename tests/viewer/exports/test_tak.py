@@ -9,7 +9,8 @@ import pytest
 import trustme
 
 from testbed.browser import TILEMESH, is_serving, serve_live_map, wait_until
-from testbed.viewer.tak import Subscriber, find_free_port, is_listening, serve_tak
+from testbed.ports import reserve_port
+from testbed.viewer.tak import Subscriber, is_listening, serve_tak
 from tilemesh.viewer.annotations import AnnotationStore
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.georeference import Georeference
@@ -35,7 +36,7 @@ def url(run_directory, store):
 
 
 def test_command_sends_markers_and_drones(url, tmp_path):
-    port = find_free_port()
+    port = reserve_port()
     command = [*TILEMESH, "tak", url, "--server", f"tcp://127.0.0.1:{port}"]
     with serve_tak(tmp_path, port):
         subscriber = Subscriber(port)
@@ -56,7 +57,7 @@ def test_command_sends_markers_and_drones(url, tmp_path):
 
 
 def test_deletion_during_an_outage_of_the_server_arrives_after_it(url, store, tmp_path):
-    port = find_free_port()
+    port = reserve_port()
     reader, connection = TabletReader(url), TakConnection(f"tcp://127.0.0.1:{port}", None, None)
     store.add_marker(31, 0, (5, 5, 0), "hazard", "Gas")
     with serve_tak(tmp_path, port):
@@ -77,7 +78,7 @@ def test_deletion_during_an_outage_of_the_server_arrives_after_it(url, store, tm
 
 
 def test_tls_server_must_have_a_trusted_certificate(url, tmp_path):
-    authority, port, monitor_port = trustme.CA(), find_free_port(), find_free_port()
+    authority, port, monitor_port = trustme.CA(), reserve_port(), reserve_port()
     authority.cert_pem.write_to_path(tmp_path / "ca.pem")
     for name in "127.0.0.1", "client.example":
         authority.issue_cert(name, common_name=name).private_key_and_cert_chain_pem.write_to_path(
@@ -101,7 +102,7 @@ def test_tls_server_must_have_a_trusted_certificate(url, tmp_path):
 
 def test_nothing_is_sent_without_coordinates(url, store):
     store.write_georeference(2, None)
-    connection = TakConnection(f"tcp://127.0.0.1:{find_free_port()}", None, None)
+    connection = TakConnection(f"tcp://127.0.0.1:{reserve_port()}", None, None)
     assert "has no coordinates" in forward_items(TabletReader(url), connection)
 
 

@@ -52,11 +52,10 @@ count = 3
 """
 
 
-@pytest.fixture(scope="module")
-def swarm(browser, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("exploring")
-    (directory / "scenario.toml").write_text(SCENARIO)
-    swarm = SteppedSwarm(build_world(load_scenario(directory / "scenario.toml")), directory / "run")
+@pytest.fixture
+def swarm(browser, tmp_path):
+    (tmp_path / "scenario.toml").write_text(SCENARIO)
+    swarm = SteppedSwarm(build_world(load_scenario(tmp_path / "scenario.toml")), tmp_path / "run")
     yield swarm
     swarm.stop()
 
@@ -105,7 +104,7 @@ def test_collapse_is_announced_until_it_is_dismissed(swarm, tablet):
 
 
 def test_banner_shows_only_while_every_scout_is_landed(swarm, tablet):
-    advance_mission(swarm, tablet, max(swarm.t, 30))
+    advance_mission(swarm, tablet, 30)
     status = tablet.fetch_json("status?at_s=30")
     assert {drone["is_landed"] for drone in status["drones"]} == {False, True}
     status = {**tablet.fetch_json("status"), "drones": status["drones"]}
@@ -121,7 +120,7 @@ def test_banner_shows_only_while_every_scout_is_landed(swarm, tablet):
 
 def test_spent_batteries_show_and_a_mark_says_that_nobody_can_go(swarm, tablet):
     # Time on the ground is free, so marks keep the scouts in the air.
-    for t in range(max(int(swarm.t), 180), 300, 20):
+    for t in range(180, 300, 20):
         advance_mission(swarm, tablet, t)
         card = mark_floor(tablet, t // 20 % 2)
     advance_mission(swarm, tablet, 299)
@@ -135,7 +134,7 @@ def test_spent_batteries_show_and_a_mark_says_that_nobody_can_go(swarm, tablet):
 
 
 def test_floor_that_no_scout_is_near_shows_its_age_everywhere(swarm, tablet):
-    status = advance_mission(swarm, tablet, max(swarm.t, 299))
+    status = advance_mission(swarm, tablet, 299)
     ages_s = [status["t"] - observed_s for observed_s in status["floor_observed_s"]]
     assert min(ages_s) > 45
     assert all(0 < t < 30 for t in tablet.fetch_json("status?at_s=30")["floor_observed_s"])

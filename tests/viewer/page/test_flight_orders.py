@@ -15,7 +15,7 @@ def test_page_orders_withdraws_and_leaves_a_later_sortie_alone(open_page, tmp_pa
     swarm = SteppedSwarm(build_world(scenario), tmp_path / "run", exchanges_registers=True)
 
     def fly_with_order(order, duration_s):
-        """The node takes the order from the viewer's file within a quarter of a wall second."""
+        """The node takes the order from the viewer's file while the mission pauses."""
         wait_until(lambda: (tablet.fetch_json("flight-order") or {}).get("order") == order)
         issued_s = tablet.fetch_json("flight-order")["issued_s"]
         wait_until(lambda: swarm.read_stored_order().issued_at == issued_s)

@@ -38,10 +38,9 @@ OPENING_RGB = (255, 106, 0)
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
-@pytest.fixture(scope="module")
-def swarm(browser, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("freshness")
-    swarm = SteppedSwarm(build_small_world(directory, 200, FAULTS), directory / "run")
+@pytest.fixture
+def swarm(browser, tmp_path):
+    swarm = SteppedSwarm(build_small_world(tmp_path, 200, FAULTS), tmp_path / "run")
     yield swarm
     swarm.stop()
 

@@ -1,7 +1,4 @@
-"""The page in Chromium against one running swarm.
-
-The tests advance the same mission, so they are in the order of mission time. Each also runs alone.
-"""
+"""The page in Chromium against a running swarm."""
 
 import itertools
 import zipfile
@@ -35,10 +32,9 @@ duration_s = 5
 NOTE = '<img src=x onerror="document.title=1"> 助けて\nنجدة'
 
 
-@pytest.fixture(scope="module")
-def swarm(browser, tmp_path_factory):
-    directory = tmp_path_factory.mktemp("live")
-    swarm = SteppedSwarm(build_small_world(directory, 400, FAULTS), directory / "run")
+@pytest.fixture
+def swarm(browser, tmp_path):
+    swarm = SteppedSwarm(build_small_world(tmp_path, 400, FAULTS), tmp_path / "run")
     yield swarm
     swarm.stop()
 

@@ -27,12 +27,12 @@ duration_s = 5
 expect.set_options(timeout=TIMEOUT_S * 1000)
 
 
-@pytest.fixture(scope="module")
-def run_directory(tmp_path_factory):
-    return tmp_path_factory.mktemp("restart") / "run"
+@pytest.fixture
+def run_directory(tmp_path):
+    return tmp_path / "run"
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture
 def swarm(browser, run_directory):
     swarm = SteppedSwarm(build_small_world(run_directory.parent, 110, FAULTS), run_directory)
     swarm.advance_to(66)

@@ -13,10 +13,10 @@ TARGET = (10, 12, 0)
 START_S = 25
 
 
-@pytest.fixture(scope="module")
-def swarm(browser, tmp_path_factory):
+@pytest.fixture
+def swarm(browser, tmp_path):
     world = build_world(load_scenario("field-demo", OVERRIDES))
-    swarm = SteppedSwarm(world, tmp_path_factory.mktemp("verification") / "run")
+    swarm = SteppedSwarm(world, tmp_path / "run")
     yield swarm
     swarm.stop()
 
@@ -38,7 +38,7 @@ def wait_for_label(tablet, label):
 def advance_until_routed(swarm, tablet):
     """Fly to `START_S`, and on until the map has a route to `TARGET`. Return that time."""
     query = f"route?floor=0&x={TARGET[0]}&y={TARGET[1]}"
-    advance_mission(swarm, tablet, max(swarm.t, START_S))
+    advance_mission(swarm, tablet, START_S)
     while tablet.fetch_json(query)["reason"]:
         assert swarm.t < 2 * START_S, f"no route to {TARGET} at {swarm.t} s"
         advance_mission(swarm, tablet, swarm.t + 1)
