@@ -13,7 +13,7 @@ from scipy.spatial.distance import cdist
 
 from testbed.findings import ROOM_GRID, THERMAL_OVERRIDES, create_report, render_room
 from tilemesh.model.field.layout import CELL_COUNT, CELL_POSITIONS
-from tilemesh.model.findings.reports import decode_findings, read_findings
+from tilemesh.model.findings.reports import clear_searched_columns, decode_findings, read_findings
 from tilemesh.nodes.alert_messages import AlertReceipt, PersonAlert
 from tilemesh.nodes.appearance_permit import PermitIssuer
 from tilemesh.nodes.feed_messages import FeedViews
@@ -197,7 +197,15 @@ def test_person_whom_only_a_replica_has_seen_outlasts_a_wipe_after_the_receipt(s
     assert search.is_drained
 
 
-def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swarm):
+def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swarm, monkeypatch):
+    def record_retraction(data, cells):
+        kept_data = clear_searched_columns(data, cells)
+        before, after = (decode_findings(item).searched_cells for item in (data, kept_data))
+        retractions.append((before, before & ~after))
+        return kept_data
+
+    retractions = []
+    monkeypatch.setattr("tilemesh.model.findings.reports.clear_searched_columns", record_retraction)
     swarm, refused, delivered_cells = start_swarm(*THERMAL_OVERRIDES), {}, Counter()
 
     def refuse_first_submit(envelope):
@@ -223,9 +231,10 @@ def test_refused_delta_loses_neither_its_report_nor_its_searched_floor(start_swa
     assert len(reports) >= FIGURE_COUNT
     assert len(reports - logged_reports) < len(reports) / 2  # A tile keeps three of each person.
     assert all(any(math.dist(r.position, o.position) < 1 for o in logged_reports) for r in reports)
-    shown_cells = Counter()
-    for view in swarm.read_tablet_views():  # A later retraction voids the search of its columns.
-        shown_cells[view.tile] |= read_findings(view.data).searched_cells
+    shown_cells = {v.tile: read_findings(v.data).searched_cells for v in swarm.read_tablet_views()}
+    for (held_cells, voided_cells), tile in itertools.product(retractions, shown_cells):
+        if not held_cells & ~delivered_cells[tile]:  # The retraction was in this tile.
+            shown_cells[tile] |= voided_cells
     for submit in refused.values():
         cells = read_findings(submit.payload).searched_cells
         assert not cells & ~delivered_cells[submit.tile]
