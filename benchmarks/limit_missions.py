@@ -99,8 +99,9 @@ def summarize_run(path):
     directory = RunDirectory(path)
     report = read_report(directory)
     outages_s = [i.duration_s for i in measure_run(path) if i.kind == "leader lost"]
+    air_bytes = report.air_bytes_at_usable or {"total": sum(report.air_bytes.values())}
     return {key: msgspec.to_builtins(getattr(report, key)) for key in REPORT_KEYS} | {
-        "sent_mb": round(sum((report.air_bytes_at_usable or report.air_bytes).values()) / 1e6, 1),
+        "sent_mb": round(air_bytes["total"] / 1e6, 1),
         "timely_ack_share": round(measure_timely_share(read_history(directory), report.end_s), 3),
         "median_failover_s": statistics.median(outages_s) if outages_s else None,
         "stalled_shard_count": len(report.stalled_shards),
