@@ -235,3 +235,23 @@ def test_messages_for_many_dead_relays_do_not_displace_the_request_for_a_live_on
     testbed.run_for(40)
     assert measure_exchange_s(testbed, left[0], right[0], 60) < 60
     assert testbed.sum_counter("route_requests") < 10 * len(dead_ids)
+
+
+def test_messages_across_a_partition_stop_searching_for_a_detour():
+    testbed, generator = create_tower(), random.Random(1)
+    upper = list_relays(testbed, lambda x, floor: floor >= 10)
+    lower = list_relays(testbed, lambda x, floor: floor < 3)
+    testbed.run_for(20)
+    testbed.cut_between(upper, set(testbed.hosts) - set(upper))
+
+    def send_message():
+        source, destination = generator.choice(lower), generator.choice(upper[:4])
+        testbed.send(source, destination, b"message", TrafficClass.DELTA)
+
+    testbed.repeat(0.1, send_message)
+    testbed.run_for(25)
+    detour_count = testbed.sum_counter("detours")
+    testbed.run_for(20)
+    assert testbed.sum_counter("detours") - detour_count < 2 * 200  # Two per message.
+    testbed.links.cut_pairs.clear()
+    assert measure_exchange_s(testbed, lower[-1], upper[0], 10) <= 10

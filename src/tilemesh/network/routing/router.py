@@ -47,6 +47,8 @@ _STARTUP_INTERVAL_COUNT: Final = 3
 _ROUTE_WAIT_S: Final = 3.0
 _MAX_STALE_DETOUR_COUNT: Final = 3
 """A packet with this many detours gets no more for a cost above its bound, only at a dead end."""
+_SEARCH_INTERVAL_S: Final = 2.0
+"""Between two detours for targets with a requested route. A search for those has failed before."""
 _LIVENESS_S: Final = 7.0
 _LIVENESS_HOP_S: Final = 0.6
 """Times the squared cost. With an older sequence number, a target gets only one detour."""
@@ -82,6 +84,7 @@ class Router:
         self._node_id = table.context.node_id
         self._table, self._neighbours, self._vector = table, neighbours, vector
         self._scout_gateways: dict[int, int] = {}
+        self._searched_at = -math.inf
         is_tablet, node_count = self._node_id in plan.tablet_ids, self._context.node_count
         self._scout_limit = node_count if is_tablet else _SCOUT_ROUTE_LIMIT
         self.reverse_paths = ReversePaths(node_count) if is_tablet else ReversePaths()
@@ -230,6 +233,10 @@ class Router:
             or not (candidates := self._guide.list_candidates(now, target, entries))
         ):
             return None
+        if target in self._neighbours.destinations.requests.requested_at:
+            if now - self._searched_at < _SEARCH_INTERVAL_S:
+                return None
+            self._searched_at = now
         _, peer = self._select_cheapest(now, packet, candidates)
         packet.detours, packet.next_bound = detours, UNREACHABLE
         self._context.counters["detours"] += 1
