@@ -214,6 +214,9 @@ class FakeMesh:
     def get_contention(self):
         return 0.0
 
+    def get_saturation(self):
+        return 0.0
+
     def get_retry_factor(self):
         return 1.0
 

@@ -301,10 +301,15 @@ class Mesh:
         self._buffer.limit_growth(byte_count)
 
     def is_attached(self, now: float) -> bool:
-        """Return whether a scout has a working link to a relay, or any other node a neighbour."""
+        """Return whether a scout has a working link to a relay, or any other node a neighbour.
+
+        On a saturated channel, a gateway suffices: the scout's next message opens the link.
+        """
         entries, links = self._neighbours.entries, self._table.links
         if self._context.is_router(self._node_id):
             return bool(self._neighbours.list_usable())
+        if self._context.load_meter.is_saturated and self.get_gateway() is not None:
+            return True
         return any(
             link.is_established and not link.is_down and peer in entries and entries[peer].is_relay
             for peer, link in links.items()
@@ -319,9 +324,11 @@ class Mesh:
 
     def get_gateway(self) -> int | None:
         """Return the relay to which this node reports its position, unless it relays itself."""
-        link = self._table.links.get(self._attachment.gateway)
-        is_usable = link and not link.is_down and not self._context.is_router(self._node_id)
-        return self._attachment.gateway if is_usable else None
+        gateway = self._attachment.gateway
+        link = self._table.links.get(gateway)
+        is_deferred = self._context.load_meter.is_saturated and gateway in self._neighbours.entries
+        is_usable = not link.is_down if link else is_deferred
+        return gateway if is_usable and not self._context.is_router(self._node_id) else None
 
     def record_gateway(self, now: float, scout: int, gateway: int) -> None:
         """Route to `scout`, which need not have sent this node anything, through `gateway`."""
@@ -414,6 +421,10 @@ class Mesh:
         """Return how much a saturated channel stretches retries and queries: 1 or more."""
         return self._context.load_meter.retry_factor
 
+    def get_saturation(self) -> float:
+        """Return how far the channel's load around this node exceeds the efficient one: 0 to 10."""
+        return self._context.load_meter.saturation
+
     def get_last_heard(self, node_id: int) -> float:
         """Return when the neighbour `node_id` last sent a fresh frame; -inf if unknown."""
         link = self._table.links.get(node_id)
@@ -424,6 +435,7 @@ class Mesh:
             **self._table.get_status(),
             "class_bytes": self._scheduler.get_class_bytes(),
             "load": round(self.get_load(), 3),
+            "saturation": round(self.get_saturation(), 2),
             "memory_bytes": self.get_memory_bytes(),
             "table_bytes": self._table_bytes,
             "tables": self._measure_tables(),

@@ -71,6 +71,10 @@ class RequestTimers:
         """Up to double `timeout_s` on a busy radio, where no other destination would be faster."""
         return timeout_s * (1 + compute_congestion(self._mesh.get_load()))
 
+    def scale_timeout_by_saturation(self, timeout_s: float) -> float:
+        """Extend `timeout_s` on a saturated channel, where any repair would add to the delays."""
+        return timeout_s * min(1 + self._mesh.get_saturation(), _MAX_RETRY_FACTOR)
+
     def scale_timeout_by_path(self, timeout_s: float, destinations: Iterable[int]) -> float:
         """Allow for the mesh's rarer retries, and for losses on long paths to `destinations`."""
         cost = statistics.median_high(self._costs.get(node_id, 0) for node_id in destinations)

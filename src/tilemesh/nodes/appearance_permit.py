@@ -26,7 +26,12 @@ _COLLAPSE_QUIET_S: Final = 18.0
 
 
 def has_permit(context: NodeContext) -> bool:
-    """Return whether a tablet has found that the map has stopped growing."""
+    """Return whether a tablet has found that the map has stopped growing.
+
+    A saturated channel also stops its growth, and has no air time for a permit.
+    """
+    if context.mesh.get_saturation():
+        return False
     announcements = (read_announcement(context.mesh, n) for n in context.plan.tablet_ids)
     return any(announcement and announcement.credit.has_permit for announcement in announcements)
 

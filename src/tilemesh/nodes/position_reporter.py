@@ -37,6 +37,7 @@ _TICK_S: Final = 1.0
 _MIN_REPORT_INTERVAL_S: Final = 5.0
 _SCOUT_INTERVAL_S: Final = KEEP_ALIVE_INTERVAL_S - 0.5
 _ATTACHMENT_TIMEOUT_S: Final = 9.0
+_MAX_LOAD_FACTOR: Final = 2.0
 _OUTAGE_S: Final = 8.0
 """After this long without a route, a scout's floor may count as cut off."""
 _PROOF_COUNT: Final = 2
@@ -140,7 +141,7 @@ class PositionReporter:
         self._scouts = {
             scout: entry
             for scout, entry in self._scouts.items()
-            if now - entry[0] < _ATTACHMENT_TIMEOUT_S
+            if now - entry[0] < _ATTACHMENT_TIMEOUT_S * self._compute_load_factor()
         }
         is_relay = self._is_relay()
         self._routed_at = now if is_relay else self._routed_at
@@ -153,7 +154,8 @@ class PositionReporter:
         else:
             has_route = self._check_route(now)
             self.deadline_s = now + _TICK_S
-            if self._proof_count or now - self._state_sent_at >= _SCOUT_INTERVAL_S - _TICK_S / 2:
+            interval_s = _SCOUT_INTERVAL_S * self._compute_load_factor()
+            if self._proof_count or now - self._state_sent_at >= interval_s - _TICK_S / 2:
                 self.report_to_gateway(now)
             if not has_route:
                 self.deadline_s = now + _TICK_S
@@ -162,6 +164,7 @@ class PositionReporter:
         """Report unless it was just done. Gossip that is sent now shares the packet."""
         gateway = self._mesh.get_gateway()
         min_interval_s = _TICK_S if self._proof_count else 0.6 * _SCOUT_INTERVAL_S
+        min_interval_s *= self._compute_load_factor()
         if gateway is not None and now - self._state_sent_at >= min_interval_s:
             state = self._read_state(now)
             self._context.send_message(
@@ -170,6 +173,10 @@ class PositionReporter:
             self._check_route(now)
             self._state_sent_at, self._proof_count = now, max(0, self._proof_count - 1)
             self.deadline_s = now + (_TICK_S if self._proof_count else _SCOUT_INTERVAL_S)
+
+    def _compute_load_factor(self) -> float:
+        """On a saturated channel, a scout saves the report that the silence timeout can spare."""
+        return min(1 + self._mesh.get_saturation(), _MAX_LOAD_FACTOR)
 
     def _check_route(self, now: float) -> bool:
         """Return whether this scout can reach a tablet. After an outage, it must prove that."""

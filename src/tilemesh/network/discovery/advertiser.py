@@ -15,7 +15,7 @@ from tilemesh.network.discovery import beacons
 from tilemesh.network.discovery.announcements import AnnouncementTable
 from tilemesh.network.discovery.beacons import Beacon, PositionRecord
 from tilemesh.network.discovery.directory import RelayDirectory
-from tilemesh.network.discovery.neighbours import NeighbourTable
+from tilemesh.network.discovery.neighbours import WEAK_LINK_COST, NeighbourTable
 from tilemesh.network.discovery.replay_filter import ReplayFilter
 from tilemesh.network.link.frames import MalformedFrameError
 from tilemesh.network.link.link_context import TABLET_CHANNEL, LinkContext
@@ -182,6 +182,8 @@ class Advertiser:
         overdue = [e for e in neighbours.list_usable() if e.is_relay and e.table_at < overdue_at]
         if overdue and self.is_landed and not self._vector.has_lost_routes():
             overdue = [entry for entry in overdue if not entry.is_landed]  # Those would expire.
+        if meter.is_saturated:
+            overdue = [entry for entry in overdue if entry.link_cost < WEAK_LINK_COST]
         overdue += neighbours.list_fading(now)
         for entry in overdue:
             entry.table_at = now
@@ -192,7 +194,7 @@ class Advertiser:
             self.announcements.pop_announcements(True, self._max_announcement_count)
         )
         body = beacons.encode_beacon(now, self._add_tables(beacon, 0))
-        return bytes((self._get_flags(beacon), self._counter & 0xFF)) + body
+        return bytes((self._get_flags(beacon), self._pop_counter_field())) + body
 
     def handle_unicast_beacon(
         self, now: float, sender: int, data: bytes, distance_m: float
@@ -211,6 +213,7 @@ class Advertiser:
         destinations = self._neighbours.destinations
         for request in beacon.requests if context.is_router(context.node_id) else ():
             destinations.requests.add_request(now, request)
+        context.load_meter.record_load_level(now, counter >> beacons.LOAD_LEVEL_SHIFT)
         if flags & beacons.IS_UNNUMBERED:
             counter = self._vector.get_newest_sequence(sender, counter)
         self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
@@ -240,6 +243,10 @@ class Advertiser:
         flags |= bool(beacon.path_delays_s) * beacons.HAS_DELAYS
         flags |= (not self._is_numbered) * beacons.IS_UNNUMBERED
         return flags | self.is_search_blocked * beacons.IS_SEARCH_BLOCKED
+
+    def _pop_counter_field(self) -> int:
+        level = self._context.load_meter.pop_load_level()
+        return level << beacons.LOAD_LEVEL_SHIFT | self._counter & beacons.SEQUENCE_MASK
 
     def _compute_table_period(self, factor: float) -> int:
         """Return the beacons per table on one channel. Stable: 1 up to 2 neighbours, 3 at 12."""
@@ -288,16 +295,17 @@ class Advertiser:
         turn = range(self._counter % period, context.channel_count, period)
         heard_channels = self._list_channels((*self._neighbours.entries, *self._plan.scout_ids[:1]))
         channels = sum(1 << channel for channel in turn) & heard_channels | self._requested_channels
+        counter = self._pop_counter_field()
         if channels:
             body = beacons.encode_beacon(
                 now, self._add_tables(beacon, 1 / min(period, context.channel_count))
             )
-            self._queue_frame(now, flags, self._counter, body, channels)
+            self._queue_frame(now, flags, counter, body, channels)
         body, self._requested_channels = beacons.encode_beacon(now, beacon), 0
         # A tablet's neighbours hear its beacons, and it has no use for those of other relays.
         is_near_tablet = heard_channels >> TABLET_CHANNEL & 1 or self._request_count > 0
         skipped = channels | (not is_near_tablet and context.channel_count > 1) << TABLET_CHANNEL
-        self._queue_frame(now, flags, self._counter, body, self._all_channels & ~skipped)
+        self._queue_frame(now, flags, counter, body, self._all_channels & ~skipped)
         # A tablet has its own channel, on which relays send only while they hear it or it asks.
         self._request_count -= self._is_numbered or context.node_id not in self._plan.tablet_ids
         self._withdrawal_beacon_count -= 1

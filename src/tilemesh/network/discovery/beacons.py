@@ -1,6 +1,7 @@
 """The layout of broadcast frames.
 
     broadcast = hello prefix, flags, counter, timestamp, (payload | beacon), tag
+    counter   = in a beacon: 2-bit level of the channel's load, 6-bit sequence number
     timestamp = 32 bits of the sender's logical clock; see `replay_filter`
     beacon    = position, counts, [delays], announcement*, request*, record*, route word*
     counts    = has_announcement bit, 2-bit route coverage, 2-bit request count, 3-bit record count
@@ -29,6 +30,7 @@ HOP_COST: Final = 4
 """The cost of one good link."""
 UNREACHABLE: Final = 255
 SEQUENCE_MASK: Final = 0x3F
+LOAD_LEVEL_SHIFT: Final = 6
 MAX_SEQUENCE_ADVANCE: Final = 32
 """A number that is further ahead counts as older."""
 POSITION_BYTES: Final = 6

@@ -21,6 +21,8 @@ from tilemesh.network.link.link_table import LinkTable
 from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.mission import MissionPlan
 
+WEAK_LINK_COST: Final = 2 * HOP_COST
+
 _MIN_BEACON_INTERVAL_S: Final = 2.0
 _BEACON_BUDGET_BYTES: Final = 1_700
 """Each neighbour adds the air time of this many bytes to the beacon interval."""
@@ -54,6 +56,11 @@ _ONE_CHANNEL_HOPS: Final = 2.0
 """Replaces that where no session protects long frames from them."""
 _SHORT_LINK_DISCOUNT: Final = 0.5
 """There, several short hops are cheaper than a long one, and a usual link still costs one hop."""
+_HIDDEN_SHARE: Final = 0.55
+"""Of the reach. The sender on a shorter link senses every radio that can destroy its frame."""
+_HIDDEN_HOPS: Final = 16.0
+"""Times the squared excess over that: the further attempts on a saturated channel."""
+_MAX_HIDDEN_HOPS: Final = 3.0
 
 
 @dataclass(slots=True, eq=False)
@@ -182,8 +189,8 @@ class NeighbourTable:
 
     def run_maintenance(self, now: float) -> None:
         interval_s = self.compute_beacon_interval()
-        contention = self._table.context.load_meter.contention
-        probe_count = _PROBE_INTERVAL_COUNT + _BUSY_INTERVAL_COUNT * contention
+        meter = self._table.context.load_meter
+        probe_count = _PROBE_INTERVAL_COUNT + _BUSY_INTERVAL_COUNT * meter.contention
         for node_id, entry in list(self.entries.items()):
             share = self._update_cost(now, entry)
             missed_count = (now - entry.heard_at) / interval_s
@@ -197,7 +204,10 @@ class NeighbourTable:
                 continue
             link = self._table.links.get(node_id)
             if self.is_landed and entry.is_landed and not (link and link.is_down):
-                self._table.get_link(node_id).request_answer(now)
+                # On a saturated channel, most beacons and probes on a weak link collide.
+                is_deferred = meter.is_saturated and entry.link_cost >= WEAK_LINK_COST
+                if not is_deferred or missed_count >= probe_count * (1 + meter.saturation):
+                    self._table.get_link(node_id).request_answer(now)
             elif missed_count > _EXPIRY_INTERVAL_COUNT or share == _MAX_SHARE:
                 self._remove_entry(node_id)
         self._evict_destinations(now)
@@ -280,6 +290,8 @@ class NeighbourTable:
         hops = 1 + is_moving * _FADE_HOPS * max(0.0, share - _FADE_START) ** 2
         if self._table.context.has_one_shared_channel:
             hops += _ONE_CHANNEL_HOPS * share**3 - _SHORT_LINK_DISCOUNT
+            hidden_hops = min(_MAX_HIDDEN_HOPS, _HIDDEN_HOPS * max(0.0, share - _HIDDEN_SHARE) ** 2)
+            hops += hidden_hops * min(1.0, self._table.context.load_meter.saturation)
         elif radio.shared_channel:
             hops += _CONTENTION_HOPS * share**3
         if link:

@@ -210,6 +210,9 @@ class Link:
     def has_data(self) -> bool:
         return bool(self.in_flight or self._unanswered or self.queue.byte_count)
 
+    def has_packets(self) -> bool:
+        return bool(self.queue.get_classes())
+
     def get_silence_s(self, now: float) -> float:
         """Return how long the peer has left frames unanswered."""
         return max(0.0, now - self._waiting_since)
@@ -272,7 +275,9 @@ class Link:
                 self._unanswered.append(body)
             elif context.is_router(self.peer):  # A crowd of scouts would keep its links busy.
                 self._session.repeat_reply()
-            failure_count = math.ceil(report.attempt_count * (1 - report.channel_load) ** 2)
+            is_leaving = self.is_marginal and context.load_meter.is_saturated
+            idle_share = 1.0 if is_leaving else (1 - report.channel_load) ** 2
+            failure_count = math.ceil(report.attempt_count * idle_share)
             self._attempt_count += failure_count
             self._record_attempts(failure_count, 0)
             self._retry_at = now + _BACKOFF_SHARE * self.get_silence_s(now)

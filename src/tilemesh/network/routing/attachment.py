@@ -1,4 +1,8 @@
-"""A scout's gateway: the relay with which it keeps a link open."""
+"""A scout's gateway: the relay with which it keeps a link open.
+
+On a saturated channel, only a message opens that link. Scouts that pass relays would otherwise fill
+the channel with handshakes, which are so late that their peers have left.
+"""
 
 import math
 from collections.abc import Callable
@@ -43,6 +47,11 @@ class Attachment:
         if best is None:
             self.gateway = NO_NODE
             return
+        if self._table.context.load_meter.is_saturated:
+            self.gateway = best.node_id
+            self._cancel_handshakes()
+            self._redirect_replies(now)
+            return
         link = self._table.get_link(best.node_id)
         if link.is_established or not self._has_working_gateway():
             self.gateway = best.node_id
@@ -50,11 +59,16 @@ class Attachment:
             link.open(now)
             return
         self._redirect_replies(now)
-        # On a saturated channel the gateway changes often, and each change would cost a notice.
+        # On a busy channel the gateway changes often, and each change would cost a notice.
         gap_s = KEEP_ALIVE_INTERVAL_S * (1 - 1 / self._table.context.load_meter.retry_factor)
         if now >= max(link.last_sent_at + KEEP_ALIVE_INTERVAL_S, self._kept_alive_s + gap_s):
             self._kept_alive_s = now
             self._send_keep_alive(now, self.gateway)
+
+    def _cancel_handshakes(self) -> None:
+        for link in list(self._table.context.active_links.values()):
+            if not (link.is_established or link.has_packets() or link.peer == self.gateway):
+                link.close()
 
     def _has_working_gateway(self) -> bool:
         link = self._table.links.get(self.gateway)

@@ -28,6 +28,7 @@ _IDLE_FACTOR: Final = 3.0
 _SWEEP_FACTOR: Final = 2.0
 """A sweeping scout hears its neighbours' swaths, and needs the flags only afterward."""
 _BUSY_LOAD: Final = 0.4
+_SATURATION_WEIGHT: Final = 0.5
 _APPROACH_S: Final = 15.0
 _PEER_SCALE_M: Final = 10.0
 """Relays prefer near neighbours, since they have the most relevant tables."""
@@ -35,7 +36,9 @@ _PEER_SCALE_M: Final = 10.0
 
 def scale_interval(context: NodeContext, interval_s: float) -> float:
     """Lengthen `interval_s` by the measured load."""
-    return interval_s * (1 + (context.mesh.get_load() / _BUSY_LOAD) ** 2)
+    mesh = context.mesh
+    load_factor = 1 + (mesh.get_load() / _BUSY_LOAD) ** 2
+    return interval_s * max(load_factor, _SATURATION_WEIGHT * mesh.get_saturation())
 
 
 def select_neighbour(context: NodeContext, includes_flying: bool) -> int | None:

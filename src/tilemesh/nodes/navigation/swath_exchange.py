@@ -15,6 +15,7 @@ _INTERVAL_M: Final = 1.8
 """Of flight at the swarm's speed."""
 _MIN_INTERVAL_S: Final = 1.5
 _BUSY_LOAD: Final = 0.6
+_SATURATION_WEIGHT: Final = 0.4
 
 
 class SwathExchange:
@@ -35,6 +36,7 @@ class SwathExchange:
         """Call this about once a second while the scout sweeps."""
         context, table = self._context, self._table
         load_factor = 1 + (context.mesh.get_load() / _BUSY_LOAD) ** 2
+        load_factor = max(load_factor, _SATURATION_WEIGHT * context.mesh.get_saturation())
         if now < self._sent_at + self._interval_s * load_factor:
             return
         sector = table.grid.find_sector(context.platform.get_position())

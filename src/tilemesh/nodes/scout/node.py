@@ -24,6 +24,7 @@ from tilemesh.nodes.scout.geometry_writer import GeometryWriter
 from tilemesh.nodes.scout.revalidation import Revalidator
 from tilemesh.nodes.scout.sightings import SightingReporter
 from tilemesh.nodes.scout.verification_writer import VerificationWriter
+from tilemesh.nodes.scout.write_pacer import WritePacer
 from tilemesh.nodes.scout.write_schedule import WriteClass, WriteSchedule
 from tilemesh.nodes.shard_directory import ShardDirectory
 from tilemesh.protocol.hardware import FlightPhase, Platform, SensorFrame
@@ -57,6 +58,7 @@ class Scout(MeshNode):
         self._point_exchange = PointExchange(self._context, self._directory, now)
         self._forecast = GainForecast(self._context)
         self._schedule = WriteSchedule(self._context, self._forecast)
+        self._pacer = WritePacer(self._mesh)
         self._remote_shard: int | None = None
         """A scout writes to one distant shard at a time."""
         self._revalidator = Revalidator(self._context, self._directory, self._evidence)
@@ -288,7 +290,10 @@ class Scout(MeshNode):
         for batch in sorted(filter(None, batches), key=lambda batch: -batch.gain_m2):
             if batch.is_remote and writer.has_active_writes(self._remote_shard):
                 continue
+            if not self._pacer.is_due(now, batch, is_memory_low=schedule.is_memory_low(now)):
+                continue
             for tile in batch.tiles[: writer.count_free_slots(batch.shard, batch.write_class)]:
+                self._pacer.record_start(now)
                 self._start_write(now, tile, batch.write_class)
                 self._remote_shard = batch.shard if batch.is_remote else self._remote_shard
 

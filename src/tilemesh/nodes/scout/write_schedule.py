@@ -103,6 +103,10 @@ class Batch(NamedTuple):
     tiles: list[int]
     """The largest gain first."""
 
+    @property
+    def cost_kb(self) -> float:
+        return _BATCH_COST_KB + _TILE_COST_KB * len(self.tiles)
+
 
 def _compute_tile_load(plan: MissionPlan) -> float:
     """Return the tiles that one radio of 250 kbit/s would have to serve."""

@@ -70,12 +70,13 @@ class Follower:
 
     def needs_probe(self, now: float) -> bool:
         detector, quiet_s = self._host.detector, now - self.contact_s
-        if quiet_s < RECENT_CONTACT_S:
+        margin_s = self._host.timers.scale_timeout_by_saturation(RECENT_CONTACT_S)
+        if quiet_s < margin_s:
             return False
         is_waiting = self.is_waiting
         interval_s = MAX_COMMIT_NOTICE_DELAY_S if is_waiting else MEMBER_POLL_INTERVAL_S
         return (
-            quiet_s > interval_s + RECENT_CONTACT_S
+            quiet_s > interval_s + margin_s
             or detector.get_suspicion(now, self.leader) >= Suspicion.MISSING
             or (is_waiting and self.is_leader_silent(now))
         )
