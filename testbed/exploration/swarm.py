@@ -125,6 +125,9 @@ class Node:
     def get_load(self):
         return 0.0
 
+    def get_saturation(self):
+        return 0.0
+
     def set_relaying(self, now, is_relay):
         self.is_relay = is_relay
 

@@ -479,7 +479,7 @@ class Mesh:
             self._route_packet(now, packet)
 
     def _route_packet(self, now: float, packet: Packet) -> bool:
-        if packet.is_expired(now):
+        if packet.is_expired(now, self._context.load_meter):
             self._buffer.remove_packet(packet, "expired")
             return False
         is_for_gateway = (

@@ -18,6 +18,7 @@ from typing import TYPE_CHECKING, Final
 
 from tilemesh.network.discovery.beacons import UNREACHABLE
 from tilemesh.network.link.frames import MalformedFrameError
+from tilemesh.network.load import LoadMeter
 from tilemesh.protocol.radio import TrafficClass
 
 if TYPE_CHECKING:
@@ -34,6 +35,7 @@ LIFETIMES_S: Final = (10.0, 10.0, 30.0, 20.0, 20.0, 30.0, 30.0, 30.0)
 """By traffic class: the age at which a queued packet is dropped."""
 NO_NODE: Final = -1
 
+_MAX_LIFETIME_S: Final = max(LIFETIMES_S)
 _AGE_UNIT_S: Final = 0.125
 _HAS_SOURCE: Final = 0x80
 _IS_EXPENDABLE: Final = 0x40
@@ -90,8 +92,11 @@ class Packet:
     reference_count: int = 0
     """Unacknowledged frames that carry a fragment, plus one while fragments remain unsent."""
 
-    def is_expired(self, now: float) -> bool:
-        return now - self.created_at > LIFETIMES_S[self.traffic_class]
+    def is_expired(self, now: float, meter: LoadMeter) -> bool:
+        """On a saturated channel a hop takes a second, and a retry would repeat all of them."""
+        is_extended = meter.is_saturated and self.kind is PacketKind.DATA and not self.is_expendable
+        lifetime_s = _MAX_LIFETIME_S if is_extended else LIFETIMES_S[self.traffic_class]
+        return now - self.created_at > lifetime_s
 
 
 def encode_packet(packet: Packet, now: float, sender: int, recipient: int) -> bytes:

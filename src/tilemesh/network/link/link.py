@@ -198,7 +198,8 @@ class Link:
         self.queue.drop_expired(now)
         bodies = *filter(None, self.in_flight.values()), *self._unanswered
         margin_s = max(_EXPIRY_MARGIN_S, _EXPIRY_MARGIN_FRAMES * self._context.frame_time_s)
-        if any(packet.is_expired(now - margin_s) for body in bodies for packet in body.packets):
+        packets = (packet for body in bodies for packet in body.packets)
+        if any(packet.is_expired(now - margin_s, self._context.load_meter) for packet in packets):
             self.close()
         self.wakeup_at = -math.inf
 

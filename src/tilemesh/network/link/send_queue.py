@@ -88,7 +88,8 @@ class SendQueue:
 
     def drop_expired(self, now: float) -> None:
         packets = chain.from_iterable(self._subqueues.values())
-        for packet in [packet for packet in packets if packet.is_expired(now)]:
+        meter = self._context.load_meter
+        for packet in [packet for packet in packets if packet.is_expired(now, meter)]:
             self.remove_packet(packet)
             self._buffer.remove_packet(packet, "expired")
 
