@@ -3,25 +3,29 @@
     python -m benchmarks.limit_missions lost-floors runs/lost-floors --seed 1
 
 Further options go to `tilemesh simulate`. A mission takes 30 CPU minutes to several CPU hours.
-With `--summarize`, the directory holds a finished run.
+With `--summarize`, the directory holds a finished run. With `--operator`, each recovery is approved
+once the tablet has offered it for `APPROVAL_DELAY_S`, and is printed.
 """
 
 import argparse
 import json
 import math
 import statistics
-import subprocess
 import sys
-from pathlib import Path
+from contextlib import nullcontext, redirect_stdout
+from unittest.mock import patch
 
 import msgspec
 
 from benchmarks.shard_outages import measure_run
+from tilemesh.cli.main import app
 from tilemesh.evaluation.history import read_history
 from tilemesh.evaluation.run_evaluation import read_report
+from tilemesh.nodes.tablet.stalls import StallMonitor
 from tilemesh.runtime.run_directory import RunDirectory
 
 ACK_TIMEOUT_S = 60
+APPROVAL_DELAY_S = 45
 FIELD_FAULTS = (
     '{at_s=120, kind="crash", target="hottest_leader", duration_s=60}',
     '{at_s=10, kind="destroy", target="drones", count=24, spread_s=200}',
@@ -78,10 +82,30 @@ REPORT_KEYS = (
 
 def simulate_mission(name, output_directory, options):
     scenario, stops_when_usable, overrides = MISSIONS[name]
-    command = [Path(sys.executable).with_name("tilemesh"), "simulate", scenario, "--no-viewer"]
+    command = ["simulate", scenario, "--no-viewer"]
     command += [f"--set={override}" for override in ("drain_s=0", *overrides)]
     command += ["--stop-when-usable"] if stops_when_usable else []
-    return subprocess.call([*command, "--output", output_directory, *options], stdout=sys.stderr)
+    with redirect_stdout(sys.stderr):
+        return app([*command, "--output", output_directory, *options], standalone_mode=False) or 0
+
+
+def patch_operator():
+    """Return a patch under which every tablet's operator approves the recoveries that it offers."""
+    poll_shard, offer_times_s = StallMonitor.poll_shard, {}
+
+    def poll_and_approve(monitor, now, shard, *arguments):
+        stall = poll_shard(monitor, now, shard, *arguments)
+        if stall and stall.recovery_id is not None:
+            offered_at = offer_times_s.setdefault((shard, stall.since_s), now)
+            if (
+                now > offered_at + APPROVAL_DELAY_S
+                and stall.recovery_id not in monitor.approved_ids
+            ):
+                monitor.approved_ids = {*monitor.approved_ids, stall.recovery_id}
+                print(f"{now:5.0f} s | the operator recovers shard {shard}", file=sys.stderr)
+        return stall
+
+    return patch.object(StallMonitor, "poll_shard", poll_and_approve)
 
 
 def measure_timely_share(history, end_s):
@@ -113,10 +137,12 @@ def main():
     parser.add_argument("mission", choices=MISSIONS)
     parser.add_argument("output_directory")
     parser.add_argument("--summarize", action="store_true")
+    parser.add_argument("--operator", action="store_true")
     arguments, options = parser.parse_known_args()
     exit_code = 0
     if not arguments.summarize:
-        exit_code = simulate_mission(arguments.mission, arguments.output_directory, options)
+        with patch_operator() if arguments.operator else nullcontext():
+            exit_code = simulate_mission(arguments.mission, arguments.output_directory, options)
     print(json.dumps({"mission": arguments.mission} | summarize_run(arguments.output_directory)))
     return exit_code
 

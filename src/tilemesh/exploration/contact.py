@@ -25,6 +25,7 @@ _CORNER_DELAY_S: Final = (0.0, 2.0)
 """Replaces these delays for a scout that `is_spare`. A corner ends a link where it is needed."""
 _CORNER_SEARCH_S: Final = 10.0
 """Prolongs its search, since the way around a corner is longer than the distance."""
+_VACANCY_DELAY_S: Final = 15.0
 _RETRY_FACTOR: Final = 3.0
 _ANCHOR_MARGIN_M: Final = 1.0
 """Exceeds the error of a beacon's position, so that no two drones wait for each other."""
@@ -200,6 +201,10 @@ class ContactSearch:
             self._timeout_s = now + return_s + (now - self._contact_s) / 3
             self._timeout_s += _CORNER_SEARCH_S * self.is_spare
         return False
+
+    def postpone_search(self, now: float) -> None:
+        """Give other scouts the time to take the vacant stations on the way to the entrance."""
+        self.is_active, self._contact_s = False, now + _VACANCY_DELAY_S
 
     def _remove_tablet(self, links: Links, flight_s: float) -> Links:
         """Keep an uplink only through a relay that is less than `flight_s` from the entrance."""

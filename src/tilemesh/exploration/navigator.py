@@ -20,6 +20,7 @@ from tilemesh.exploration.sectors import has_rooms
 from tilemesh.exploration.station import NEAR_STATION_SHARE, StationApproach
 from tilemesh.exploration.station_return import StationReturn
 from tilemesh.exploration.trail import Trail
+from tilemesh.exploration.vacant_stations import StationVacancy
 from tilemesh.model.kernel import ChargeOperations, Records
 from tilemesh.model.verification.store import VerificationStore
 from tilemesh.protocol.geometry import Vector
@@ -95,6 +96,9 @@ class Navigator:
         self._linked_position = plan.entrance
         """Where the drone last had an uplink."""
         self._return: StationReturn | None = None
+        self._vacancy = StationVacancy(node_id, plan, now) if is_scout else None
+        self._vacant_station: Vector | None = None
+        """The one that this scout has taken. It takes no second, since it may be out of range."""
         self._is_take_off_due = False
         if not is_scout:
             station = tuple(plan_first_goals(plan)[node_id].tolist())
@@ -261,6 +265,8 @@ class Navigator:
             must_return = is_memory_low or not has_work
             must_return &= not (links.neighbours or self.is_relay)
             must_return |= sensing_s < reserve_s
+        if not is_ending:
+            self._update_vacant_station(now, position, links)
         search.is_spare = self._may_spare and self._table.cells is not None
         if search.update(
             now,
@@ -375,6 +381,20 @@ class Navigator:
             self._needed_s = now
         elif now > self._needed_s + _UNUSED_RELAY_TIMEOUT_S:
             self._station = self._approach = None
+
+    def _update_vacant_station(self, now: float, position: Vector, links: Links) -> None:
+        """Among rooms, walls hide the replicas, and relays are needed at corners instead."""
+        vacancy, taken = self._vacancy, self._vacant_station
+        if vacancy is None:
+            return
+        if taken is not None:
+            if self._station == taken and vacancy.is_redundant(taken, links):
+                self._station = self._approach = self._vacant_station = None
+        elif self.is_flying and not (self.is_relay or self._table.cells):
+            self._station = self._vacant_station = vacancy.find_station(now, position, links)
+            if self._station is not None:
+                self._needed_s = now
+                self._search.postpone_search(now)
 
     def _restore_planned_station(self, now: float, links: Links, remaining_s: float) -> None:
         """`remaining_s` must last for the flight there, and for another search."""

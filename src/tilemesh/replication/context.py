@@ -14,7 +14,7 @@ from tilemesh.protocol.messages import Message, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.raft.failure_detector import FailureDetector
-from tilemesh.replication.raft.messages import Append
+from tilemesh.replication.raft.messages import Append, Probe, VoteRequest
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.durable_tables import get_redo_writer
@@ -32,6 +32,8 @@ class _Outgoing(NamedTuple):
     traffic_class: TrafficClass
     key: Hashable | None
     priority: int
+    is_request: bool
+    """Its group repeats it until it is answered."""
 
 
 class ReplicaContext:
@@ -103,13 +105,15 @@ class ReplicaContext:
         priority: int = 2,
     ) -> None:
         payload = encode_message(message)
-        self._outbox.append(_Outgoing((destination,), payload, traffic_class, key, priority))
+        is_request = isinstance(message, Append | Probe | VoteRequest)
+        outgoing = _Outgoing((destination,), payload, traffic_class, key, priority, is_request)
+        self._outbox.append(outgoing)
 
     def send_append(
         self, destinations: Sequence[int], append: Append[Submit], traffic_class: TrafficClass
     ) -> None:
         payload = encode_message(append)
-        self._outbox.append(_Outgoing(destinations, payload, traffic_class, None, 0))
+        self._outbox.append(_Outgoing(destinations, payload, traffic_class, None, 0, False))
 
     def flush(self, now: float) -> None:
         """Sync, then send. If the sync raises `sqlite3.Error`, nothing is sent."""
@@ -150,7 +154,9 @@ class ReplicaContext:
         self._disk.sync()
 
     def _transmit(self, now: float, outgoing: _Outgoing) -> None:
-        destinations, payload, traffic_class, key, priority = outgoing
+        destinations, payload, traffic_class, key, priority, is_request = outgoing
+        if is_request and not self.detector.admit_request(now, destinations[0]):
+            return
         if len(destinations) == 1:
             self.mesh.send(now, destinations[0], payload, traffic_class, key=key, priority=priority)
         else:

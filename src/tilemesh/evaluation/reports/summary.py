@@ -106,8 +106,8 @@ def _describe_damage(report: Report) -> Iterator[str]:
         shards = _list_items([f"shard {shard}" for shard in report.withholding_shards])
         yield (
             f"WITHHELD ACKNOWLEDGEMENTS: one collapse could destroy every copy of {shards}, so "
-            "the scouts kept deltas that the map may still lack. Bring a tablet into contact, or "
-            "land a replica on another floor."
+            "the scouts kept deltas that the map may still lack. A replica on another floor must "
+            "copy the log, or a tablet must archive it. Keep one of them in contact for longer."
         )
     if report.cut_off_nodes:
         yield (

@@ -23,7 +23,10 @@ from tilemesh.replication.wire import CopyQuery, CopyReport, ForceRecovery, enco
 _SILENCE_S: Final = 30.0
 """A shard that can heal by itself has done so by then."""
 _QUERY_INTERVAL_S: Final = 8.0
-_REPORT_LIFETIME_S: Final = 3.5 * _QUERY_INTERVAL_S
+_QUERY_SPACING_S: Final = 1.0
+"""Between the queries of any two shards. Their reports would crowd out the feed after an outage."""
+_REPORT_INTERVAL_COUNT: Final = 3.5
+_REPORT_LIFETIME_S: Final = _REPORT_INTERVAL_COUNT * _QUERY_INTERVAL_S
 _MIN_QUERY_COUNT: Final = 3
 """The first query finds the voters, and the second has asked all of them."""
 _SEARCH_COUNT: Final = 3
@@ -98,7 +101,7 @@ class StallMonitor:
             self._rounds.pop(shard, None)
             return None
         query_round = self._rounds.setdefault(shard, _QueryRound(contact_s or min(now, since_s)))
-        lifetime_s = _REPORT_LIFETIME_S * self._context.mesh.get_retry_factor()
+        lifetime_s = _REPORT_INTERVAL_COUNT * self._get_query_interval_s()
         reports = [r for t, r in query_round.reports.values() if now - t < lifetime_s]
         led_configurations = [report.configuration for report in reports if report.has_leader]
         is_single_copy = {len(configuration.in_sync) for configuration in led_configurations} == {1}
@@ -126,12 +129,16 @@ class StallMonitor:
             self._seen_indices.pop(shard, None)
         return stall
 
+    def _get_query_interval_s(self) -> float:
+        interval_s = max(_QUERY_INTERVAL_S, _QUERY_SPACING_S * len(self._rounds))
+        return interval_s * self._context.mesh.get_retry_factor()
+
     def _send_queries(
         self, now: float, shard: int, query_round: _QueryRound, reports: list[CopyReport]
     ) -> None:
         order = self._directory.list_search_order(shard)
         start = _SEARCH_COUNT * query_round.count % len(order)
-        query_round.next_s = now + _QUERY_INTERVAL_S * self._context.mesh.get_retry_factor()
+        query_round.next_s = now + self._get_query_interval_s()
         query_round.count += 1
         replicas = {
             *order[start : start + _SEARCH_COUNT],
@@ -140,7 +147,7 @@ class StallMonitor:
         for report in reports:
             replicas.update((report.sender.node_id, *report.configuration.list_voter_ids()))
         query = CopyQuery(shard, self._find_known_epoch(shard, reports))
-        for replica in sorted(replicas.intersection(order)):
+        for replica in filter(self._context.mesh.may_reach, sorted(replicas.intersection(order))):
             self._context.send_message(now, replica, query, TrafficClass.CONTROL)
 
     def _find_known_epoch(self, shard: int, reports: list[CopyReport]) -> int:

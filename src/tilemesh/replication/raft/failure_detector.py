@@ -55,7 +55,11 @@ _MAX_INDIRECT_OUTAGE_S: Final = 14.0
 """While others hear a neighbour, the mesh gets this long to restore its link or route around it."""
 _DISK_FAILURE_EXPIRY_S: Final = 12.0
 """A replica that nobody asks cannot show that its disk works again."""
-_PEER_BYTES: Final = 366
+_DOWN_RETRY_S: Final = 2.0
+"""Between the requests of all groups to a replica that is down. Its first reply frees them all."""
+_UNREACHABLE_RETRY_S: Final = 15.0
+"""Replaces that until the replica has a route again."""
+_PEER_BYTES: Final = 398
 
 
 class Suspicion(IntEnum):
@@ -78,6 +82,7 @@ class _Peer:
     reported_s: float = -math.inf
     """When another replica last found it silent, unless it has sent a message since."""
     queried_s: float = -math.inf
+    sent_at: float = -math.inf
     indirect_contact_s: float = -math.inf
     """When another replica last reported that it had heard this one during an outage."""
     outage_s: float = 0.0
@@ -128,6 +133,21 @@ class FailureDetector:
         self._timers.record_attempt(replica)
         if not self._measure_outage(now, replica):
             self._peers[replica].asked_s = now
+
+    def admit_request(self, now: float, replica: int) -> bool:
+        """Return whether to ask `replica`. A packet for a dead one searches every detour."""
+        peer = self._peers[replica]
+        is_down = (
+            now - peer.asked_s > _NEEDED_ABSENCE_S
+            and not self._has_indirect_contact(now, replica)
+            and self.get_suspicion(now, replica) >= Suspicion.DOWN
+        )
+        if is_down:
+            interval_s = _DOWN_RETRY_S if self._mesh.may_reach(replica) else _UNREACHABLE_RETRY_S
+            if now - peer.sent_at < interval_s:
+                return False
+        peer.sent_at = now
+        return True
 
     def record_report(self, now: float, replica: int) -> None:
         """A neighbour of `replica` has lost it, so a route to it may only be waiting to expire."""

@@ -7,7 +7,7 @@ import msgspec
 from tilemesh.protocol.messages import Message, Unsigned
 
 MEMBER_COUNT: Final = 3
-MAX_VOTER_COUNT: Final = 8
+MAX_VOTER_COUNT: Final = 10
 """An even count survives the loss of any minority even while the other voters restart."""
 
 Command = TypeVar("Command")

@@ -28,7 +28,11 @@ from tilemesh.replication.raft.messages import (
     Voters,
 )
 from tilemesh.replication.raft.progress import FollowerProgress, Role
-from tilemesh.replication.raft.voter_selection import has_several_hosts, split_participants
+from tilemesh.replication.raft.voter_selection import (
+    BASE_VOTER_COUNT,
+    has_several_hosts,
+    split_participants,
+)
 
 _STUCK_TIMEOUT_S: Final = 45.0
 """A replica that shows signs of life is replaced if it makes no progress for this long."""
@@ -46,6 +50,8 @@ _FREE_BYTES_LIFETIME_S: Final = 60.0
 _RESERVE_LIFETIME_S: Final = 100.0
 """Beside four voters. Any two of them can decide with the reserves, so while those are silent, a
 restart of two voters needs the operator."""
+_RISKY_LATE_COUNT: Final = 2
+_LATE_POLL_AGE_S: Final = 10.0
 _MIN_LAG_TIMEOUT_S: Final = 0.25
 _LAG_CHECK_INTERVAL_S: Final = 0.1
 _DEFERRAL_S: Final = 1.0
@@ -102,6 +108,9 @@ class Reconfigurer:
         self._deferred_id: int | None = None
         self._may_supersede = False
         """The last proposal allows no commits, and its previous voters are the committed ones."""
+        self._noticed_ids: set[int] = set()
+        self._late_ids: set[int] = set()
+        """The voters that are late, while their count puts the quorum at risk."""
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
         """Since when those voters have been lost, and a change has been due."""
@@ -134,6 +143,8 @@ class Reconfigurer:
         if is_reserve and self._leader.is_late(now, replica):
             return True
         is_witness = progress is not None and progress.role is not Role.MEMBER
+        if is_witness and replica in self._late_ids:
+            return True
         is_witness &= replica not in self._lost_ids
         # Without a spare, a voter only becomes a reserve, and the next loss is safe only then.
         is_needed = not self._has_spare_replicas or (
@@ -166,6 +177,7 @@ class Reconfigurer:
             self._free_bytes, self._free_bytes_expiry_at = {}, now + _FREE_BYTES_LIFETIME_S
         self._sealed_s = math.inf if current.allows_commits else min(self._sealed_s, now)
         self._update_third_copy_wait(now)
+        self._update_late_voters(now)
         is_pending = leader.is_configuration_pending and not leader.is_inviting
         if is_pending:
             self._commit_delay_s = now - self._proposed_s
@@ -220,6 +232,21 @@ class Reconfigurer:
             is_due &= bool(proposal.in_sync) or waited_s > _EMPTY_DELAY_S
         if (has_priority and proposal.in_sync) or is_complete or is_due:
             self._propose_configuration(now, proposal)
+
+    def _update_late_voters(self, now: float) -> None:
+        """One late witness can wait for its timeouts. After a collapse, one more loss may be final.
+
+        The first late voter has all others asked, since a route outlives a distant one.
+        """
+        leader = self._leader
+        voter_ids = [v.node_id for v in self._log.configuration.voters]
+        late_ids = {n for n in voter_ids if n in leader.followers and leader.is_late(now, n)}
+        if not self._host.mesh.is_landed():
+            late_ids = set()
+        if late_ids - self._noticed_ids:
+            leader.poll_followers(now, _LATE_POLL_AGE_S)
+        self._noticed_ids = late_ids
+        self._late_ids = late_ids if len(late_ids) >= _RISKY_LATE_COUNT else set()
 
     def _moves_only_live_witnesses(self, proposal: Configuration) -> bool:
         current = self._log.configuration
@@ -318,7 +345,8 @@ class Reconfigurer:
         witnesses = (r for r in candidates if r not in skipped_ids and self._may_be_named(r))
         voter_ids = _deduplicate((*members, *witnesses, *kept_ids))
         known = [voter for r in voter_ids if (voter := self._choose_incarnation(r, in_sync))]
-        voters, reserves = split_participants(self._host.plan, known, members, current)
+        max_count = max(BASE_VOTER_COUNT, sum(map(len, self.target)))
+        voters, reserves = split_participants(self._host.plan, known, members, current, max_count)
         reserves = self._expire_reserves(now, voters, reserves)
         committed = current.voters, current.reserves
         if current.previous_voters:

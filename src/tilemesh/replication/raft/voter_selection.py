@@ -6,15 +6,18 @@ alternatives.
 
 from collections import Counter
 from collections.abc import Collection, Iterable, Sequence
+from typing import Final
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import (
-    MAX_VOTER_COUNT,
     MEMBER_COUNT,
     Configuration,
     Incarnation,
     Voters,
 )
+
+BASE_VOTER_COUNT: Final = 8
+"""At launch, and wherever the floors are too few to spread more voters."""
 
 
 def split_participants(
@@ -22,6 +25,7 @@ def split_participants(
     candidates: Sequence[Incarnation],
     members: Collection[int],
     current: Configuration,
+    max_count: int,
 ) -> tuple[Voters, Voters]:
     """Return the voters and the reserves that follow `current`. `candidates` has the best first.
 
@@ -30,9 +34,9 @@ def split_participants(
     """
     by_id: dict[int, Incarnation] = {}
     for node in (*candidates, *current.voters, *current.reserves):
-        if len(by_id) < MAX_VOTER_COUNT:
+        if len(by_id) < max_count:
             by_id.setdefault(node.node_id, node)
-    voter_ids = [candidate.node_id for candidate in candidates[:MAX_VOTER_COUNT]]
+    voter_ids = [candidate.node_id for candidate in candidates[:max_count]]
     if len(voter_ids) == MEMBER_COUNT == len(by_id) - 1:
         # Both replicas must confirm each entry anyway, and three voters tolerate no restart beside
         # a loss. As one of two reserves, the tablet only helps the third replica to break a tie.

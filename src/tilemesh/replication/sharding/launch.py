@@ -10,7 +10,8 @@ from typing import Final
 
 from tilemesh.protocol.stations import estimate_flight_s
 from tilemesh.replication.context import ReplicaContext
-from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, Configuration
+from tilemesh.replication.raft.messages import Configuration
+from tilemesh.replication.raft.voter_selection import BASE_VOTER_COUNT
 
 _MISSING_TIMEOUT_S: Final = 5.0
 _LOST_TIMEOUT_S: Final = 12.0
@@ -66,7 +67,7 @@ class ElectionDelay:
             return True
         candidates = self.list_candidates(now)
         lost_count = sum(now - t > _LOST_TIMEOUT_S for t in self._routed_s.values())
-        is_at_risk = lost_count > (len(self._routed_s) == MAX_VOTER_COUNT)
+        is_at_risk = lost_count > (len(self._routed_s) == BASE_VOTER_COUNT)
         has_quorum = 2 * len(candidates) > len(self._routed_s)
         is_first = candidates[0] == self._context.node_id
         return is_first and has_quorum and (mesh.is_landed() or is_at_risk)

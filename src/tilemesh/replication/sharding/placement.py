@@ -21,11 +21,11 @@ from tilemesh.protocol.stations import FLOOR_DISTANCE, plan_stations
 from tilemesh.protocol.stations import estimate_distance as estimate_distance
 from tilemesh.replication.raft.epochs import get_first_term
 from tilemesh.replication.raft.messages import (
-    MAX_VOTER_COUNT,
     MEMBER_COUNT,
     Configuration,
     Incarnation,
 )
+from tilemesh.replication.raft.voter_selection import BASE_VOTER_COUNT
 from tilemesh.replication.sharding.voter_ranking import count_host_excess, exceeds_floor_quota
 
 LOCAL_DISTANCE: Final = 0.4
@@ -179,7 +179,7 @@ def _choose_voters(
             distances[index],
         )
 
-    while others and len(chosen) < MAX_VOTER_COUNT:
+    while others and len(chosen) < BASE_VOTER_COUNT:
         chosen.append(min(others, key=rank_member if len(chosen) < MEMBER_COUNT else rank_witness))
         others.remove(chosen[-1])
     shard_counts.update(chosen)

@@ -47,6 +47,8 @@ _POSITION_AGE_S: Final = 12.0
 
 _MOVE_ENTRY_COUNT: Final = 30
 """A move of the leadership costs as much as a detour of one range for this many entries."""
+_DISPLACED_FLOOR_COUNT: Final = 2
+"""A landed leader that gains this many floors moves at once, while its log is still short."""
 _LEADER_MOVE_RATIO: Final = 1.5
 _LEADER_MOVE_DISTANCE: Final = 0.1
 _OVERLOAD_PERCENT: Final = 85
@@ -256,6 +258,16 @@ class Placer:
         entry_count = self._log.last_index - self.leader.first_index
         return distance < LOCAL_DISTANCE or entry_count * gain >= _MOVE_ENTRY_COUNT
 
+    def _is_displaced(self, successor: Relay) -> bool:
+        """A witness may have started the shard during an outage, where no scout looks for it."""
+        context = self._context
+        own_floor, floor, tile_floor = (
+            context.plan.get_floor(position[2])
+            for position in (context.get_position(), successor.position, self._center)
+        )
+        floor_gain = abs(own_floor - tile_floor) - abs(floor - tile_floor)
+        return context.mesh.is_landed() and floor_gain >= _DISPLACED_FLOOR_COUNT
+
     def _find_nearer_leader(
         self, relays: dict[int, Relay], candidates: dict[int, Candidate]
     ) -> int | None:
@@ -269,7 +281,10 @@ class Placer:
             is_busy = load_percent is None or load_percent > own_percent
             if (
                 own_distance > _LEADER_MOVE_RATIO * distance + _LEADER_MOVE_DISTANCE + copy_cost / 3
-                and self._exceeds_move_threshold(distance, own_distance - distance)
+                and (
+                    self._exceeds_move_threshold(distance, own_distance - distance)
+                    or self._is_displaced(relay)
+                )
                 and self._reconfigurer.has_room(relay.node_id)
                 and not (is_busy and own_distance < 1)
             ):

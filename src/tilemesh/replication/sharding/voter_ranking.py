@@ -12,6 +12,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.admission.spread import is_spread
 from tilemesh.replication.raft.messages import MAX_VOTER_COUNT, MEMBER_COUNT
 from tilemesh.replication.raft.reconfiguration import Target
+from tilemesh.replication.raft.voter_selection import BASE_VOTER_COUNT
 
 _MEMBER_MOVE_COST: Final = 0.6
 _WITNESS_MOVE_COST: Final = 2.5
@@ -66,7 +67,36 @@ def choose_voters(
             voters = kept
     node_ids = tuple(voter.node_id for voter in voters)
     voter_count = _count_useful_voters([voter.floor for voter in voters])
-    return Target(node_ids[:member_count], node_ids[member_count:voter_count])
+    extra_ids = _choose_extra_witnesses(plan, situation, voters, candidates)
+    return Target(node_ids[:member_count], node_ids[member_count:voter_count] + extra_ids)
+
+
+def _choose_extra_witnesses(
+    plan: MissionPlan,
+    situation: Situation,
+    voters: list[Candidate],
+    candidates: Sequence[Candidate],
+) -> tuple[int, ...]:
+    """With these, a quorum outlasts a collapse, one more loss and a restart.
+
+    They must leave at most three voters on any two adjacent floors, and on any host.
+    """
+    floors, voter_ids = [voter.floor for voter in voters], [voter.node_id for voter in voters]
+    if any(exceeds_floor_quota(floors[:index], floor) for index, floor in enumerate(floors)):
+        return ()
+    previous = situation.previous
+    max_count = MAX_VOTER_COUNT if situation.may_move_witnesses else sum(map(len, previous))
+    for item in sorted(candidates, key=lambda item: _rank_witness(plan, situation, voters, item)):
+        if (
+            len(voter_ids) < max_count
+            and item.node_id not in (*voter_ids, *plan.tablet_ids)
+            and (item.is_landed or item.node_id in previous.witnesses)
+            and not (item.has_failed or exceeds_floor_quota(floors, item.floor))
+            and not count_host_excess(plan, voter_ids, item.node_id)
+        ):
+            floors.append(item.floor)
+            voter_ids.append(item.node_id)
+    return tuple(voter_ids[len(voters) :])
 
 
 def _rank_voters(plan: MissionPlan, voters: list[Candidate], extra_cost: float) -> _Rank:
@@ -101,21 +131,21 @@ def _list_voters(
     add_voters(MEMBER_COUNT, replicas, lambda item: ranking.compute_rank(chosen, item))
     member_count = len(chosen)
     add_voters(
-        MAX_VOTER_COUNT, candidates, lambda item: _rank_witness(plan, situation, chosen, item)
+        BASE_VOTER_COUNT, candidates, lambda item: _rank_witness(plan, situation, chosen, item)
     )
     return member_count, chosen
 
 
 def exceeds_floor_quota(floors: Iterable[int], floor: int) -> bool:
-    """Return whether one more voter on `floor` would make two adjacent floors hold half."""
+    """Return whether one more voter on `floor` would make two adjacent floors hold four."""
     counts = Counter(floors)
-    return 2 * (1 + counts[floor] + max(counts[floor - 1], counts[floor + 1])) >= MAX_VOTER_COUNT
+    return 2 * (1 + counts[floor] + max(counts[floor - 1], counts[floor + 1])) >= BASE_VOTER_COUNT
 
 
 def count_host_excess(plan: MissionPlan, voter_ids: Iterable[int], node_id: int) -> int:
     """Return by how many voters `node_id` would take its host past a minority of a full group."""
     host_count = 1 + sum(plan.get_host(voter) == plan.get_host(node_id) for voter in voter_ids)
-    return max(0, host_count - (MAX_VOTER_COUNT - 1) // 2)
+    return max(0, host_count - (BASE_VOTER_COUNT - 1) // 2)
 
 
 def compute_copy_cost(candidate: Candidate) -> float:
@@ -194,5 +224,5 @@ def _rank_witness(
 def _count_useful_voters(floors: Sequence[int]) -> int:
     """Return how many of the voters on `floors` to keep: not a last one that alone crowds them."""
     are_crowded = [exceeds_floor_quota(floors[:index], floor) for index, floor in enumerate(floors)]
-    is_harmful = len(floors) == MAX_VOTER_COUNT and are_crowded[-1] and sum(are_crowded) == 1
+    is_harmful = len(floors) == BASE_VOTER_COUNT and are_crowded[-1] and sum(are_crowded) == 1
     return len(floors) - is_harmful

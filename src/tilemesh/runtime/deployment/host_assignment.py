@@ -5,8 +5,8 @@ from itertools import permutations
 from typing import Final
 
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
-from tilemesh.replication.raft.messages import MAX_VOTER_COUNT
 from tilemesh.replication.raft.voter_selection import (
+    BASE_VOTER_COUNT,
     balance_hosts,
     find_critical_host,
     has_several_hosts,
@@ -43,7 +43,7 @@ def list_host_warnings(plan: MissionPlan) -> list[str]:
     for configuration in map(placement.create_configuration, shards):
         voter_ids = configuration.list_voter_ids()
         launch_count += find_critical_host(plan, voter_ids) is not None
-        voter_ids = list(dict.fromkeys((*voter_ids, TABLET_ID)))[:MAX_VOTER_COUNT]
+        voter_ids = list(dict.fromkeys((*voter_ids, TABLET_ID)))[:BASE_VOTER_COUNT]
         voter_ids = balance_hosts(plan, voter_ids, configuration.members)
         critical_count += find_critical_host(plan, voter_ids) is not None
     if critical_count or launch_count:
