@@ -28,6 +28,8 @@ about 60 s once most have arrived from above. With the usual 25 s to the tablet,
 | The tablet asks a dozen replicas about each silent shard every 8 s, and each answer holds a configuration | One shard a second, and only replicas with a route | By calculation, a quarter of the queries for 30 shards |
 | Low witnesses start the shards of a pack that is only cut off. Such a shard moved only after 30 entries per range, which no scout brought | A landed leader that gains two floors moves at once | Tower, seed 2: three such shards were back 20 to 45 s after the bridge. Before, one was still on floor 0 when the trace ended, 55 s after it |
 
+The third and fourth apply only to swarms of over ten replicas. With five, the third dropped late witnesses without a replacement, and `RevivalSearch(7)` then stalled behind two old disks.
+
 None of these touches a rule of [the consensus](../../../docs/replication.md#the-protocol). A request that is not sent equals one that is lost. The proofs hold for any set of voters, and for any
 choice of when to replace one or to hand over, since each is an ordinary change of the configuration.
 
@@ -56,6 +58,15 @@ Not built:
 - **The tablet as a tie-breaker.** It lies outside every collapse, but must be named with its incarnation in each shard, across the building, and again after each restart.
 - **The members as tie-breakers.** Half of the voters with two members would be a majority. A restart would then count as a loss in half of the cases that survive it today.
 - **A recovery without the operator.** Nothing tells a destroyed majority from one that is cut off; see [first-voters.md](first-voters.md#both-cannot-be-had).
+
+## Results
+
+With nine voters, without the limit of 2 s, and with an operator:
+
+| Mission | Before | After |
+|---|---|---|
+| `field`, seed 6402 | Not usable by 600 s at f9bb86ab | Usable at 265 s, after six recoveries. The scouts had seen enough at 184 s. Clean audit |
+| Tower, seed 2 | Not usable by 350 s: one shard had no quorum | Usable at 285 s, without a recovery. Floor 10 stood just below its limit from 230 s. Clean audit |
 
 ## Tests
 

@@ -15,6 +15,7 @@ from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.raft.failure_detector import FailureDetector
 from tilemesh.replication.raft.messages import Append, Probe, VoteRequest
+from tilemesh.replication.raft.voter_selection import has_spare_witnesses
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
 from tilemesh.replication.storage.durable_tables import get_redo_writer
@@ -155,7 +156,8 @@ class ReplicaContext:
 
     def _transmit(self, now: float, outgoing: _Outgoing) -> None:
         destinations, payload, traffic_class, key, priority, is_request = outgoing
-        if is_request and not self.detector.admit_request(now, destinations[0]):
+        is_limited = is_request and has_spare_witnesses(self.plan)
+        if is_limited and not self.detector.admit_request(now, destinations[0]):
             return
         if len(destinations) == 1:
             self.mesh.send(now, destinations[0], payload, traffic_class, key=key, priority=priority)

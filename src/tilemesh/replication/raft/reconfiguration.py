@@ -31,6 +31,7 @@ from tilemesh.replication.raft.progress import FollowerProgress, Role
 from tilemesh.replication.raft.voter_selection import (
     BASE_VOTER_COUNT,
     has_several_hosts,
+    has_spare_witnesses,
     split_participants,
 )
 
@@ -108,9 +109,8 @@ class Reconfigurer:
         self._deferred_id: int | None = None
         self._may_supersede = False
         """The last proposal allows no commits, and its previous voters are the committed ones."""
-        self._noticed_ids: set[int] = set()
         self._late_ids: set[int] = set()
-        """The voters that are late, while their count puts the quorum at risk."""
+        """The voters that were late at the last poll."""
         self._lost_ids: set[int] = set()
         self._lost_s = self._changed_s = math.inf
         """Since when those voters have been lost, and a change has been due."""
@@ -143,7 +143,7 @@ class Reconfigurer:
         if is_reserve and self._leader.is_late(now, replica):
             return True
         is_witness = progress is not None and progress.role is not Role.MEMBER
-        if is_witness and replica in self._late_ids:
+        if is_witness and replica in self._late_ids and len(self._late_ids) >= _RISKY_LATE_COUNT:
             return True
         is_witness &= replica not in self._lost_ids
         # Without a spare, a voter only becomes a reserve, and the next loss is safe only then.
@@ -238,15 +238,13 @@ class Reconfigurer:
 
         The first late voter has all others asked, since a route outlives a distant one.
         """
-        leader = self._leader
-        voter_ids = [v.node_id for v in self._log.configuration.voters]
+        leader, host = self._leader, self._host
+        may_replace = host.mesh.is_landed() and has_spare_witnesses(host.plan)
+        voter_ids = [voter.node_id for voter in self._log.configuration.voters if may_replace]
         late_ids = {n for n in voter_ids if n in leader.followers and leader.is_late(now, n)}
-        if not self._host.mesh.is_landed():
-            late_ids = set()
-        if late_ids - self._noticed_ids:
+        if late_ids - self._late_ids:
             leader.poll_followers(now, _LATE_POLL_AGE_S)
-        self._noticed_ids = late_ids
-        self._late_ids = late_ids if len(late_ids) >= _RISKY_LATE_COUNT else set()
+        self._late_ids = late_ids
 
     def _moves_only_live_witnesses(self, proposal: Configuration) -> bool:
         current = self._log.configuration

@@ -10,6 +10,7 @@ from typing import Final
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.raft.messages import (
+    MAX_VOTER_COUNT,
     MEMBER_COUNT,
     Configuration,
     Incarnation,
@@ -44,6 +45,11 @@ def split_participants(
     voter_ids = balance_hosts(plan, voter_ids, members)
     reserves = tuple(node for node in by_id.values() if node.node_id not in voter_ids)
     return tuple(by_id[node_id] for node_id in sorted(voter_ids)), reserves[: len(voter_ids)]
+
+
+def has_spare_witnesses(plan: MissionPlan) -> bool:
+    """Return whether a silent voter can be replaced. Otherwise a group awaits its return."""
+    return len(plan.replica_ids) > MAX_VOTER_COUNT
 
 
 def has_several_hosts(plan: MissionPlan, node_ids: Iterable[int]) -> bool:
