@@ -23,10 +23,12 @@ from testbed.viewer.clients import create_client
 from tilemesh.cli.recover import _describe_loss, _read_acknowledgements
 from tilemesh.evaluation.audit.replay import replay_run
 from tilemesh.evaluation.audit.run_audit import audit_run
+from tilemesh.nodes.tablet.archiver import Archiver
 from tilemesh.nodes.tablet.history_copier import HistoryCopier
 from tilemesh.nodes.tablet.sortie_start import list_history_gaps
 from tilemesh.nodes.tablet.store import TabletStore
 from tilemesh.protocol.messages import RestoredView
+from tilemesh.protocol.mission import TABLET_ID
 from tilemesh.protocol.versions import get_epoch
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.lineage import rebuild_tile
@@ -293,7 +295,13 @@ def test_view_is_not_merged_while_another_tablet_has_its_deltas(tmp_path):
         "sorties": list_sorties([1000], [1]),
         "faults": [outage | {"duration_s": 200}],
     }
-    with patch_landings(None):
+    handle_message = Archiver.handle_message
+
+    def drop_last_segments(archiver, now, source, message):
+        if archiver._context.node_id == TABLET_ID or not 15 < now < 1000:
+            handle_message(archiver, now, source, message)
+
+    with patch_landings(None), mock.patch.object(Archiver, "handle_message", drop_last_segments):
         directory = simulate_incident(tmp_path, *SORTIE_OVERRIDES, "swarm.radio_time_s=160", **keys)
     assert list_merged_views(directory) == set()
     assert audit_run(tmp_path).violations == []

@@ -12,28 +12,6 @@ def list_events(directory, event):
     return [record for record in records if record["event"] == event]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a further tablet archives nothing while the map grows",
-)
-def test_deltas_are_acknowledged_while_the_map_grows_beside_two_tablets(tmp_path):
-    overrides = (
-        "building.width_m=48",
-        "building.depth_m=48",
-        "swarm.hotspot_drones=0",
-        "swarm.radio_time_s=1800",
-        "merge.send_redundant=false",
-        "duration_s=100",
-    )
-    directory = simulate_incident(tmp_path, *overrides, tablets=[{}])
-    early_ids = {record["delta"] for record in list_events(directory, "submit") if record["t"] < 40}
-    if len(early_ids) < 10:
-        pytest.fail(f"only {len(early_ids)} deltas were submitted")
-    acknowledged_ids = {record["delta"] for record in list_events(directory, "ack")}
-    assert len(early_ids & acknowledged_ids) >= 0.9 * len(early_ids)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="telemetry is never pruned")
 def test_telemetry_of_72_hours_fits_the_flash(tmp_path):
     directory = simulate_incident(tmp_path, "duration_s=20")

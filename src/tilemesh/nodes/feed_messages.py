@@ -16,6 +16,7 @@ import msgspec
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.protocol.messages import CodedView, Message, Quality, Unsigned
+from tilemesh.replication.archive.messages import ArchiveBacklog
 
 TICK_S: Final = 0.25
 TICK_COUNT: Final = 4096
@@ -156,6 +157,7 @@ class FeedStatus(Message, frozen=True, tag=19):
     """The shard commits, but acknowledges nothing until its copies are spread over floors."""
     is_out_of_flash: bool = False
     """The shard serves its map, but takes no delta."""
+    archive_backlog: ArchiveBacklog | None = None
 
 
 class StoredVersion(msgspec.Struct, frozen=True, array_like=True):

@@ -20,7 +20,11 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import Message, Redirect
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.versions import remove_epoch
-from tilemesh.replication.archive.messages import ArchiveRequest
+from tilemesh.replication.archive.messages import (
+    ArchiveBacklog,
+    ArchiveConfirmation,
+    ArchiveRequest,
+)
 from tilemesh.replication.checkpoint.records import CheckpointMessage
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.log import DivergedLogError
@@ -289,6 +293,10 @@ class ReplicationService:
         shard = self._shards.get(shard_id)
         return shard.pending_restorations.get_tile_mask(now) if shard else 0
 
+    def measure_archive_backlog(self, shard_id: int) -> ArchiveBacklog | None:
+        shard = self._shards.get(shard_id)
+        return shard.archive_server.measure_backlog() if shard else None
+
     def get_tile_version(self, tile: int) -> int:
         return self._tiles.versions[tile]
 
@@ -342,6 +350,9 @@ class ReplicationService:
         elif isinstance(message, ArchiveRequest) and (shard := self._shards.get(message.shard)):
             shard.archive_server.handle_request(now, tablet_id, message)
             self._touched_shards[message.shard] = shard
+        elif isinstance(message, ArchiveConfirmation) and message.shard in self._shards:
+            for end in message.ends:
+                self._shards[message.shard].archive_server.record_end(end)
         elif isinstance(message, ForceRecovery):
             self._handle_recovery(now, message)
 

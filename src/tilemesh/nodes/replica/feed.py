@@ -364,4 +364,5 @@ class Feed:
             compute_priority_checksum(queue.list_priority_tiles()),
             info.is_withholding,
             info.is_out_of_flash,
+            self._service.measure_archive_backlog(session.shard),
         )

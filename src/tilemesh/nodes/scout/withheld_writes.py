@@ -10,6 +10,8 @@ from array import array
 from typing import Final, Generic, NamedTuple, TypeVar
 
 _MIN_QUERY_INTERVAL_S: Final = 4.0
+_ARCHIVE_QUERY_INTERVAL_S: Final = 20.0
+"""The least with a radio time. The leader acknowledges unasked, so a query only repairs a loss."""
 _MAX_QUERY_INTERVAL_S: Final = 30.0
 _QUERY_INTERVAL_FRACTION: Final = 0.5
 """Of the time for which the shard has acknowledged nothing."""
@@ -61,17 +63,23 @@ class WithheldWrites(Generic[_Write]):
         self.writes.append(write)
         if now < self.query_at < math.inf:
             return
-        interval_s = _MIN_QUERY_INTERVAL_S + _QUERY_INTERVAL_FRACTION * (now - self._withheld_at)
-        max_interval_s = max(self._closing_s - now, _MIN_QUERY_INTERVAL_S)
-        self.query_at = now + min(interval_s, max_interval_s, _MAX_QUERY_INTERVAL_S)
+        self.query_at = self._compute_query_time(now)
 
     def remove_write(self, now: float, write: _Write) -> None:
         """The shard has acknowledged `write` unasked. If it skipped an older one, ask for that."""
-        query_at = now + _MIN_QUERY_INTERVAL_S
-        is_in_order = write is self.writes[0] and not self.is_released
-        self.query_at = query_at if is_in_order else min(self.query_at, query_at)
         self._withheld_at = now
+        if write is self.writes[0] and not self.is_released:
+            self.query_at = self._compute_query_time(now)
+        else:
+            self.query_at = min(self.query_at, now + _MIN_QUERY_INTERVAL_S)
         self.writes.remove(write)
 
     def release_writes(self, now: float) -> None:
         self._withheld_at, self.query_at = now, -math.inf
+
+    def _compute_query_time(self, now: float) -> float:
+        interval_s = _MIN_QUERY_INTERVAL_S + _QUERY_INTERVAL_FRACTION * (now - self._withheld_at)
+        if self._closing_s < math.inf:
+            interval_s = max(interval_s, _ARCHIVE_QUERY_INTERVAL_S)
+        max_interval_s = max(self._closing_s - now, _MIN_QUERY_INTERVAL_S)
+        return now + min(interval_s, max_interval_s, _MAX_QUERY_INTERVAL_S)

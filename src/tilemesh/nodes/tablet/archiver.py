@@ -1,56 +1,70 @@
 """Fetches every shard's log into the tablet's archive, before the drones' radios stop.
 
-The tablet asks, so it alone sets the load. It uses spare air time, until a shard's backlog nears
-the limit at which its leader would refuse deltas, or half of the radio time has passed.
+The tablet asks, so it alone sets the load: a window of segments is in flight, the oldest entries
+first. Acknowledgements wait for the primary tablets, which therefore fetch from the launch on. The
+others copy from a tablet, in spare air time or after half of the radio time; see
+`archive_assignment`.
 
-A shard whose copies one collapse could destroy acknowledges only what a tablet has archived. It has
-priority, and is the only kind that is archived without a radio time. In a building of one floor,
-all shards are of that kind, so they get a small share while new geometry is waiting.
+Without a radio time, a shard is archived only if one collapse could destroy its copies.
 """
 
 import logging
 import math
 import sqlite3
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from collections.abc import Hashable, Iterable, Mapping
+from dataclasses import dataclass, field
 from typing import Final
 
 from tilemesh.network.requests import RequestTimers, RetrySchedule
+from tilemesh.network.round_trip import RoundTripEstimator
+from tilemesh.nodes.feed_messages import TICK_COUNT, TICK_S, convert_to_tick
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.shard_directory import ShardDirectory
+from tilemesh.nodes.tablet.archive_assignment import ArchiveAssignment, assign_archives
+from tilemesh.nodes.tablet.archive_lag import ArchiveLag
 from tilemesh.nodes.tablet.store import ArchiveStatus
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.versions import remove_epoch
 from tilemesh.replication.admission.spread import needs_tablet_copy
 from tilemesh.replication.archive.deadline import (
-    compute_backlog_limit,
     compute_closing_time,
     compute_half_time,
 )
 from tilemesh.replication.archive.messages import (
     LOG_START,
+    ArchiveBacklog,
+    ArchiveConfirmation,
+    ArchivedEnd,
+    ArchiveFailure,
     ArchiveNotice,
     ArchiveReply,
     ArchiveRequest,
+    ForwardedSegment,
     LogPosition,
+    Segment,
+    TabletArchiveMessage,
 )
 from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.history import SiteHistory
 
-_EARLY_RATE_FRACTION: Final = 0.06
-"""Of the bit rate, while the map grows slowly. Acknowledgements wait for the archive."""
-_SPARE_RATE_FRACTION: Final = 0.2
-_PRIORITY_RATE_FRACTION: Final = 0.4
-_MAX_BURST_S: Final = 0.5
-_MAX_REQUEST_COUNT: Final = 16
-"""First attempts that await their reply. A silent shard does not count, so it blocks no other."""
+_WINDOW_COUNT: Final = 10
+"""Segments in flight, except those of silent shards. More only lengthen the relays' queues."""
+_SPARE_WINDOW_COUNT: Final = 3
+"""A request that no acknowledgement waits for is sent only with fewer in flight."""
 _MIN_TIMEOUT_S: Final = 3.0
-_PACKET_BYTES: Final = 100
-_TYPICAL_ENTRY_BYTES: Final = 150
-"""Of geometry. Appearance is larger, but is written only while there is spare air time."""
-_PRIORITY_BACKLOG_FRACTION: Final = 0.75
+_MAX_TIMEOUT_S: Final = 30.0
+"""The lifetime of a reply in the mesh."""
+_COPY_DELAY_S: Final = 45.0
+"""A tablet leaves new entries to the one that fetches their shard for this long."""
+_COPY_DELAY_FRACTION: Final = 0.25
+"""Limits that delay, as a fraction of the time until the closing."""
+_MAX_PEER_MISS_COUNT: Final = 2
+_CONFIRMATION_TIMEOUT_S: Final = 8.0
+_FAILURE_INTERVAL_S: Final = 10.0
+_FAILURE_LIFETIME_S: Final = 35.0
+_IDLE_QUERY_INTERVAL_S: Final = 60.0
+"""While the leader's statuses report the length of its log."""
 _QUERY_INTERVAL_S: Final = 15.0
-"""The feed reveals most new entries sooner."""
 _SHORT_QUERY_INTERVAL_S: Final = 2.0
 _SPREAD_DELAY_S: Final = 5.0
 """Members in flight mostly spread within this time, which costs less than the log's transfer."""
@@ -62,6 +76,7 @@ _logger = logging.getLogger(__name__)
 @dataclass(slots=True)
 class _ShardProgress:
     retries: RetrySchedule
+    assignment: ArchiveAssignment = field(default_factory=ArchiveAssignment)
     end: LogPosition = LOG_START
     """Of the log that is being fetched, which after a recovery is not yet the latest one."""
     known_index: int = 0
@@ -69,8 +84,21 @@ class _ShardProgress:
     request_id: int | None = None
     requested_at: float = -math.inf
     extended_at: float = -math.inf
+    behind_at: float = math.inf
+    """Since when the oldest entry that this tablet lacks has been known."""
+    peer_heard_at: float = -math.inf
+    """When the peer last forwarded entries, or replied that it has no further ones."""
+    peer_miss_count: int = 0
+    """Requests to the peer since the last new entry."""
+    backlog: ArchiveBacklog | None = None
+    reported_at: float = -math.inf
+    """When the leader reported `backlog`."""
+    confirmed_at: float = -math.inf
+    """When the leader was last sent `end`, by this tablet or through its peer."""
+    forwarded_packet: tuple[int, Hashable] | None = None
+    """The destination and the key of the last segment that this tablet has forwarded."""
     source_id: int | None = None
-    """Set after a reply with entries. The next request confirms them, and asks for more."""
+    """Set after a reply with entries. The next request goes there."""
     miss_count: int = 0
     """Requests since the leader's last reply."""
     withheld_at: float = math.inf
@@ -79,6 +107,14 @@ class _ShardProgress:
     """When its leader last waited for an archive in order to apply entries."""
     is_blocked: bool = False
     """The last request has confirmed less than is archived, for lack of a checkpoint record."""
+
+    @property
+    def is_behind(self) -> bool:
+        return self.known_index > self.end.index
+
+    @property
+    def awaits_peer(self) -> bool:
+        return self.is_behind and not self.assignment.is_fetching
 
 
 class Archiver:
@@ -94,7 +130,14 @@ class Archiver:
         self._led_shards: set[int] = set()
         self._archive: Archive | None = None
         self._failure: str | None = None
-        self._budget_bytes, self._polled_at, self._verified_at = 0.0, now, now
+        self.lag = ArchiveLag()
+        self._assigned_ids = [context.node_id]
+        """The tablets among which the shards are assigned."""
+        self._failure_times: dict[int, float] = {}
+        """By tablet, when it last announced that it cannot write its archive."""
+        self._round_trip = RoundTripEstimator(_MIN_TIMEOUT_S / 3)
+        """Of all shards, whose segments wait in the same queues."""
+        self._verified_at = now
         self._verify_archive(now)
 
     def get_status(self) -> ArchiveStatus | None:
@@ -116,10 +159,20 @@ class Archiver:
         status = self.get_status()
         return now >= self._context.plan.radio_end_s or not (status and status.pending_count)
 
-    def record_index(self, shard: int, index: int) -> None:
+    def record_index(self, now: float, shard: int, index: int) -> None:
         """Note that the shard's log has reached `index`, which includes its epoch."""
         progress = self._shards[shard]
         progress.known_index = max(progress.known_index, remove_epoch(index))
+        if progress.is_behind:
+            progress.behind_at = min(progress.behind_at, now)
+
+    def record_backlog(self, reported_at: float, shard: int, backlog: ArchiveBacklog) -> None:
+        progress = self._shards[shard]
+        if reported_at <= progress.reported_at:
+            return
+        self.lag.record_backlog(reported_at, shard, backlog)
+        progress.backlog, progress.reported_at = backlog, reported_at
+        self.record_index(reported_at, shard, backlog.archived_index + backlog.entry_count)
 
     def record_withholding(self, now: float, is_withholding: Mapping[int, bool]) -> None:
         """`is_withholding` has the shards whose leaders are in contact."""
@@ -131,67 +184,161 @@ class Archiver:
     def list_unarchived_shards(self, shards: Iterable[int]) -> list[int]:
         return [n for n in shards if self._count_pending_entries(n)]
 
-    def handle_notice(self, now: float, source: int, notice: ArchiveNotice) -> None:
-        """The next request goes to `source`, which also learns from it what is archived."""
-        if (
-            progress := self._shards.get(notice.shard)
-        ) and source in self._context.plan.replica_ids:
-            progress.known_index = max(progress.known_index, notice.commit_index)
-            progress.noticed_at, progress.source_id = now, source
+    def handle_message(self, now: float, source: int, message: TabletArchiveMessage) -> None:
+        plan = self._context.plan
+        if isinstance(message, ArchiveReply):
+            if source in plan.replica_ids or source in plan.tablet_ids:
+                self._handle_reply(now, source, message)
+        elif isinstance(message, ArchiveNotice):
+            if source in plan.replica_ids and message.shard in self._shards:
+                self._handle_notice(now, source, message)
+        elif source not in plan.tablet_ids:
+            return
+        elif isinstance(message, ArchiveFailure):
+            self._failure_times[source] = now
+        elif isinstance(message, ForwardedSegment):
+            self._handle_forwarded_segment(now, message)
+        elif self._archive and message.shard in self._shards:
+            segment = self._archive.trees[message.shard].read_segment(message.shard, message.end)
+            reply = ArchiveReply(message.request_id, segment, segment.commit_index, (), False)
+            key = "archive reply", message.shard
+            self._context.send_message(now, source, reply, TrafficClass.BACKLOG, key=key)
 
-    def handle_reply(self, now: float, source: int, reply: ArchiveReply) -> None:
+    def poll(self, now: float, has_spare_air_time: bool) -> None:
+        if self._archive is None or now - self._verified_at >= _VERIFY_INTERVAL_S:
+            self._verify_archive(now)
+        self._update_assignments(now)
+        is_late = now >= compute_half_time(self._context.plan)
+        has_air_time = has_spare_air_time or is_late
+        due_shards = [
+            shard
+            for shard in self._shards
+            if self._needs_shard(now, shard, has_air_time) and self._is_due(now, shard)
+        ]
+        due_shards.sort(key=lambda shard: self._rank_request(now, shard))
+        for shard in due_shards:
+            is_urgent = self._shards[shard].assignment.is_primary or is_late
+            window_count = _WINDOW_COUNT if is_urgent else _SPARE_WINDOW_COUNT
+            if self._count_segments_in_flight(now) >= window_count:
+                break
+            self._send_request(now, shard, has_priority=is_urgent)
+
+    def _update_assignments(self, now: float) -> None:
+        """A tablet whose file fails asks the leaders itself, which tells them not to wait."""
+        context, failure_times = self._context, self._failure_times
+        node_id, may_reach = context.node_id, context.mesh.may_reach
+        other_ids = [n for n in context.plan.tablet_ids if n != node_id and may_reach(n)]
+        tablet_ids = [node_id]
+        if self._failure is None:
+            expired_at = now - _FAILURE_LIFETIME_S
+            tablet_ids += [n for n in other_ids if failure_times.get(n, -math.inf) < expired_at]
+        elif now - failure_times.get(node_id, -math.inf) >= _FAILURE_INTERVAL_S:
+            failure_times[node_id] = now
+            for tablet_id in other_ids:
+                context.send_message(now, tablet_id, ArchiveFailure(), TrafficClass.CONTROL)
+        if tablet_ids != self._assigned_ids:
+            self._assigned_ids = tablet_ids
+            assignments = assign_archives(context.plan, node_id, sorted(tablet_ids))
+            for shard, progress in self._shards.items():
+                progress.assignment = assignments[shard]
+
+    def _handle_notice(self, now: float, source: int, notice: ArchiveNotice) -> None:
+        """The next request goes to `source`, which also learns from it what is archived."""
+        progress = self._shards[notice.shard]
+        self.record_index(now, notice.shard, notice.commit_index)
+        progress.noticed_at = now
+        if progress.assignment.is_fetching:
+            progress.source_id = source
+
+    def _handle_reply(self, now: float, source: int, reply: ArchiveReply) -> None:
         """A late reply is archived too, but moves the position only if it continues from there."""
         segment, plan = reply.segment, self._context.plan
         progress = self._shards.get(segment.shard)
-        if progress is None or self._archive is None or source not in plan.replica_ids:
+        if progress is None or not self._store_segment(segment):
             return
-        self._budget_bytes -= sum(e.command.payload_bytes for e in segment.entries if e.command)
-        tree = self._archive.trees[segment.shard]
-        if not tree.has_segment(segment):
-            try:
-                self._archive.add_segment(segment)
-            except sqlite3.Error as error:
-                self._record_failure(error)
-                return
-            self._failure = None
-        is_awaited = reply.request_id == progress.request_id
-        is_next = is_awaited or segment.previous == progress.end
-        if is_next and segment.entries and tree.has_position(segment.end):
-            progress.end, progress.extended_at = segment.end, now
-        if not is_awaited:
+        self._round_trip.add_sample(
+            min((convert_to_tick(now) - reply.request_id) % TICK_COUNT * TICK_S, _MAX_TIMEOUT_S)
+        )
+        is_awaited, old_end = reply.request_id == progress.request_id, progress.end
+        if is_awaited or segment.previous == old_end:
+            self._extend_log(now, segment)
+        if not is_awaited and progress.end == old_end:
+            if segment.is_final:
+                self._share_segment(now, source, segment)
             return
         progress.request_id = None
         progress.retries.record_reply(now)
-        progress.source_id = self._choose_source(source, reply) if segment.entries else None
         if reply.is_leader or reply.last_index > progress.known_index:
             progress.known_index = reply.last_index
+        if progress.end.index >= reply.last_index:
+            progress.behind_at = progress.requested_at if progress.is_behind else math.inf
+        if source in plan.tablet_ids:
+            if segment.end.index >= reply.last_index:
+                progress.peer_heard_at = now
+            if segment.entries and progress.assignment.is_primary:
+                self._send_confirmation(
+                    now, self._directory.get_route(segment.shard).target, segment.shard
+                )
+            return
+        progress.peer_miss_count = 0
+        progress.source_id = self._choose_source(source, reply) if segment.entries else None
         if reply.is_leader:
             progress.miss_count = 0
         if reply.last_index and all(member in plan.replica_ids for member in reply.members):
             progress.members = reply.members
+        if segment.entries:
+            self._share_segment(now, progress.source_id or source, segment)
 
-    def poll(self, now: float, is_lightly_loaded: bool, has_spare_air_time: bool) -> None:
-        if self._archive is None or now - self._verified_at >= _VERIFY_INTERVAL_S:
-            self._verify_archive(now)
-        plan = self._context.plan
-        priority_shards = {shard for shard in self._shards if self._has_priority(now, shard)}
-        fraction = _SPARE_RATE_FRACTION if has_spare_air_time else _EARLY_RATE_FRACTION
-        if priority_shards:
-            fraction = _PRIORITY_RATE_FRACTION
-        if needs_tablet_copy(plan):
-            priority_shards |= self._led_shards
-            fraction = _PRIORITY_RATE_FRACTION if is_lightly_loaded else _EARLY_RATE_FRACTION
-        bytes_per_s = fraction * plan.radio.bytes_per_s
-        self._budget_bytes += bytes_per_s * (now - self._polled_at)
-        self._budget_bytes = min(self._budget_bytes, bytes_per_s * _MAX_BURST_S)
-        self._polled_at = now
-        shards = self._shards if is_lightly_loaded and plan.radio_time_s else priority_shards
-        due_shards = [shard for shard in shards if self._is_due(now, shard)]
-        due_shards.sort(key=lambda n: (n not in priority_shards, self._shards[n].requested_at))
-        for shard in due_shards:
-            if self._budget_bytes <= 0 or self._count_requests(now) >= _MAX_REQUEST_COUNT:
-                break
-            self._send_request(now, shard, has_priority=shard in priority_shards)
+    def _handle_forwarded_segment(self, now: float, message: ForwardedSegment) -> None:
+        """After a gap, the sender is asked for the entries at once."""
+        segment, progress = message.segment, self._shards.get(message.segment.shard)
+        if progress is None or self._archive is None:
+            return
+        self.record_index(now, segment.shard, segment.end.index)
+        if not self._archive.trees[segment.shard].has_position(segment.previous):
+            progress.behind_at = progress.peer_heard_at = -math.inf
+        elif self._store_segment(segment) and segment.end > progress.end:
+            self._extend_log(now, segment)
+            progress.peer_heard_at = now
+            progress.behind_at = now if progress.is_behind else math.inf
+            if message.leader_id in self._context.plan.replica_ids:
+                self._send_confirmation(now, message.leader_id, segment.shard, message.end)
+
+    def _store_segment(self, segment: Segment) -> bool:
+        if self._archive is None:
+            return False
+        if not self._archive.trees[segment.shard].has_segment(segment):
+            try:
+                self._archive.add_segment(segment)
+            except sqlite3.Error as error:
+                self._record_failure(error)
+                return False
+            self._failure = None
+        return True
+
+    def _extend_log(self, now: float, segment: Segment) -> None:
+        progress, archive = self._shards[segment.shard], self._archive
+        if segment.entries and archive and archive.trees[segment.shard].has_position(segment.end):
+            progress.end, progress.extended_at, progress.peer_miss_count = segment.end, now, 0
+
+    def _share_segment(self, now: float, leader_id: int, segment: Segment) -> None:
+        """Have the leader learn of it: through the peer if there is one, or else directly."""
+        shard, progress = segment.shard, self._shards[segment.shard]
+        if progress.assignment.is_primary and progress.assignment.peer_ids:
+            message = ForwardedSegment(segment, self._find_archived_end(shard), leader_id)
+            peer_id, key = progress.assignment.peer_ids[0], ("archive copy", shard, segment.end)
+            self._context.send_message(now, peer_id, message, TrafficClass.CATCH_UP, key=key)
+            progress.forwarded_packet, progress.confirmed_at = (peer_id, key), now
+        elif segment.entries:
+            self._send_confirmation(now, leader_id, shard)
+
+    def _send_confirmation(
+        self, now: float, leader_id: int, shard: int, *peer_ends: ArchivedEnd
+    ) -> None:
+        message = ArchiveConfirmation(shard, (self._find_archived_end(shard), *peer_ends))
+        key = "archive confirmation", shard
+        self._context.send_message(now, leader_id, message, TrafficClass.CONTROL, key=key)
+        self._shards[shard].confirmed_at = now
 
     def _choose_source(self, source: int, reply: ArchiveReply) -> int:
         """A follower of a busy shard always has more entries, but its leader must learn of them."""
@@ -209,15 +356,18 @@ class Archiver:
         tree = self._archive.trees[shard] if self._archive else None
         return tree is not None and tree.is_final(tree.end)
 
-    def _has_priority(self, now: float, shard: int) -> bool:
-        plan, progress = self._context.plan, self._shards[shard]
-        backlog_bytes = _TYPICAL_ENTRY_BYTES * (progress.known_index - progress.end.index)
-        return (
-            now - progress.withheld_at > _SPREAD_DELAY_S
-            or now - progress.noticed_at < _NOTICE_LIFETIME_S
-            or backlog_bytes > _PRIORITY_BACKLOG_FRACTION * compute_backlog_limit(plan, now)
-            or now >= compute_half_time(plan)
-        )
+    def _is_noticed(self, now: float, shard: int) -> bool:
+        return now - self._shards[shard].noticed_at < _NOTICE_LIFETIME_S
+
+    def _needs_shard(self, now: float, shard: int, has_air_time: bool) -> bool:
+        """A shard that has never been heard of is probably dormant, and has no entries."""
+        plan, is_primary = self._context.plan, self._shards[shard].assignment.is_primary
+        if plan.radio_time_s:
+            return has_air_time or (is_primary and self._shards[shard].known_index > 0)
+        is_exposed = now - self._shards[shard].withheld_at > _SPREAD_DELAY_S
+        is_exposed |= self._is_noticed(now, shard)
+        is_exposed |= needs_tablet_copy(plan) and shard in self._led_shards
+        return is_exposed and (is_primary or has_air_time)
 
     def _is_due(self, now: float, shard: int) -> bool:
         plan, progress = self._context.plan, self._shards[shard]
@@ -225,57 +375,102 @@ class Archiver:
         if (self._is_final(shard) and not progress.is_blocked) or now >= last_radio_end_s:
             return False
         if progress.request_id is not None:
-            return now >= progress.retries.due_at
-        if progress.source_id is not None and now - progress.noticed_at < _NOTICE_LIFETIME_S:
+            timeout_s = self._round_trip.get_timeout_s(_MIN_TIMEOUT_S, _MAX_TIMEOUT_S)
+            return now >= max(progress.retries.due_at, progress.requested_at + timeout_s)
+        if progress.awaits_peer:
+            delay_s = min(_COPY_DELAY_S, _COPY_DELAY_FRACTION * (compute_closing_time(plan) - now))
+            if progress.assignment.is_primary and self._is_noticed(now, shard):
+                delay_s = min(delay_s, _NOTICE_LIFETIME_S)
+            return now >= max(progress.behind_at, progress.peer_heard_at) + delay_s
+        if progress.source_id is not None and self._is_noticed(now, shard):
             return True
-        is_behind = progress.known_index > progress.end.index
-        if is_behind and (progress.source_id is not None or not progress.miss_count):
+        if progress.is_behind and (progress.source_id is not None or not progress.miss_count):
             return True
-        is_closed = now >= compute_closing_time(plan)
-        polls_often = is_closed or is_behind or progress.source_id is not None
-        polls_often |= progress.is_blocked
-        polls_often |= needs_tablet_copy(plan) and now - progress.extended_at < _QUERY_INTERVAL_S
-        interval_s = _SHORT_QUERY_INTERVAL_S if polls_often else _QUERY_INTERVAL_S
-        return now - progress.requested_at >= interval_s
+        return now - progress.requested_at >= self._compute_query_interval(now, shard)
 
-    def _count_requests(self, now: float) -> int:
-        return sum(
-            shard.retries.attempt_count == 1 and now < shard.retries.due_at
-            for shard in self._shards.values()
+    def _compute_query_interval(self, now: float, shard: int) -> float:
+        """A leader that still reports a backlog is new, or has missed a confirmation."""
+        progress = self._shards[shard]
+        is_primary = progress.assignment.is_primary
+        backlog = progress.backlog if shard in self._led_shards else None
+        polls_often = now >= compute_closing_time(self._context.plan) or progress.is_behind
+        polls_often |= is_primary and progress.is_blocked
+        if backlog is None:
+            polls_often |= progress.source_id is not None
+        elif is_primary and backlog.entry_count:
+            polls_often |= progress.reported_at > progress.confirmed_at + _CONFIRMATION_TIMEOUT_S
+        if polls_often:
+            return _SHORT_QUERY_INTERVAL_S
+        if backlog is None:
+            return _QUERY_INTERVAL_S
+        return _IDLE_QUERY_INTERVAL_S + max(0, progress.extended_at - progress.requested_at)
+
+    def _rank_request(self, now: float, shard: int) -> tuple[bool, bool, bool, float]:
+        """First come entries that the map waits for, and last those that a peer may fetch."""
+        progress = self._shards[shard]
+        is_first_attempt = progress.is_behind and progress.request_id is None
+        return (
+            not progress.assignment.is_primary,
+            progress.awaits_peer,
+            not self._is_noticed(now, shard),
+            progress.behind_at if is_first_attempt else progress.requested_at,
         )
 
-    def _send_request(self, now: float, shard: int, *, has_priority: bool) -> None:
-        context, progress = self._context, self._shards[shard]
-        if progress.request_id is None:
-            progress.request_id = context.platform.random.getrandbits(12)
-        end, committed_end, replayable_end = progress.end, LOG_START, LOG_START
+    def _count_segments_in_flight(self, now: float) -> int:
+        """A forwarded one counts too, so that a slow peer slows the requests."""
+        count = 0
+        for shard, progress in self._shards.items():
+            expects_entries = progress.is_behind and (
+                shard in self._led_shards or progress.retries.attempt_count == 1
+            )
+            if progress.request_id is not None and expects_entries:
+                count += not self._is_due(now, shard)
+            if progress.forwarded_packet:
+                count += self._context.mesh.is_queued(*progress.forwarded_packet)
+        return count
+
+    def _find_archived_end(self, shard: int) -> ArchivedEnd:
+        progress, committed_end, replayable_end = self._shards[shard], LOG_START, LOG_START
         try:
             if self._archive:
-                committed_end = self._archive.trees[shard].find_committed_end(end)
+                committed_end = self._archive.trees[shard].find_committed_end(progress.end)
                 replayable_end = self._history.find_replayable_end(shard, committed_end)
         except sqlite3.Error as error:
             self._record_failure(error)
         progress.is_blocked = replayable_end != committed_end
+        return ArchivedEnd(
+            self._context.node_id, committed_end, replayable_end if progress.is_blocked else None
+        )
+
+    def _send_request(self, now: float, shard: int, *, has_priority: bool) -> None:
+        """Its id is the time, so that a late reply measures the round trip too."""
+        context, progress = self._context, self._shards[shard]
+        progress.request_id, end = convert_to_tick(now), self._find_archived_end(shard)
         request = ArchiveRequest(
             shard,
             progress.request_id,
-            end,
-            committed_end,
+            progress.end,
+            end.committed_end,
             has_priority,
             self._failure is None,
-            replayable_end if progress.is_blocked else None,
+            end.replayable_end,
         )
-        target = self._choose_target(shard)
+        if progress.awaits_peer and progress.peer_miss_count < _MAX_PEER_MISS_COUNT:
+            target = min(progress.assignment.peer_ids, key=context.mesh.estimate_cost)
+            progress.peer_miss_count += 1
+        else:
+            target, progress.confirmed_at = self._choose_target(shard), now
+            progress.miss_count += 1
         context.send_message(now, target, request, TrafficClass.CONTROL, key=("archive", shard))
         progress.retries.record_attempt(now, target)
         progress.requested_at, progress.source_id = now, None
-        progress.miss_count += 1
-        self._budget_bytes -= 2 * _PACKET_BYTES
 
     def _choose_target(self, shard: int) -> int:
         """Without a leader, any replica may hold the only copy of an acknowledged delta."""
         progress, route = self._shards[shard], self._directory.get_route(shard)
         round_count, step = divmod(progress.miss_count, 3)
+        if shard in self._led_shards and progress.reported_at > progress.requested_at:
+            step = 0  # The leader is alive, so only a message was lost.
         if progress.source_id is not None or step == 0:
             return progress.source_id or route.target
         replica_ids = progress.members or route.members

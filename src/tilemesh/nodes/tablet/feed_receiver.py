@@ -45,8 +45,6 @@ class FeedReceiver:
         self._blank_epochs: dict[int, int] = {}
         self.has_spare_air_time = False
         """The map has stopped growing, so other transfers do not delay it."""
-        self.is_lightly_loaded = False
-        """New geometry leaves room for a slow transfer."""
         launch_s = len(plan.replica_ids) * plan.navigation.launch_interval_s
         launch_s += max(0.0, plan.sortie.start_s - now)
         for shard, center in enumerate(context.placement.centers):
@@ -118,19 +116,19 @@ class FeedReceiver:
                     self._blank_epochs[shard] = epoch
         return versions
 
-    def poll(self, now: float, is_restoring: bool, backlog_at: float) -> None:
-        """`is_restoring` leaves the air time of colour to the deltas that the tablet sends.
+    def poll(self, now: float, is_catching_up: bool, backlog_at: float) -> None:
+        """`is_catching_up` leaves the air time of colour to restored deltas, or to the archives.
 
         `backlog_at` is when a scout last had a backlog.
         """
         context, feeds = self._context, self.feeds.values()
         credit = self._credits.compute_credit(now, feeds, self.permits.check_permit(now))
         credit = self._limiter.limit_credit(credit)
-        if is_restoring:
+        if is_catching_up:
             credit = credit._replace(accepts_refinements=False, has_permit=False)
         has_backlog = now - backlog_at < compute_silence_timeout(context.plan)
-        self.is_lightly_loaded = credit.accepts_refinements and self._credits.is_geometry_light
-        self.has_spare_air_time = credit.has_permit and self.is_lightly_loaded
+        is_lightly_loaded = credit.accepts_refinements and self._credits.is_geometry_light
+        self.has_spare_air_time = credit.has_permit and is_lightly_loaded
         context.mesh.set_announcement(now, Announcement(self.nonce, credit, has_backlog).encode())
         retry_factor, delay_s = context.mesh.get_retry_factor(), self._credits.capacity.delay_s
         for feed in feeds:

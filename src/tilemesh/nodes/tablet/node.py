@@ -38,7 +38,7 @@ from tilemesh.protocol.hardware import Platform, TrafficClass
 from tilemesh.protocol.messages import CodedView, Message, Quality, ViewId
 from tilemesh.protocol.mission import TABLET_ID, MissionPlan
 from tilemesh.protocol.versions import get_epoch
-from tilemesh.replication.archive.messages import ArchiveNotice, ArchiveReply
+from tilemesh.replication.archive.messages import TabletArchiveMessage
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.checkpoint.history import SiteHistory
 from tilemesh.replication.checkpoint.history_messages import HistoryReply, HistoryRequest
@@ -193,10 +193,8 @@ class Tablet(MeshNode):
                     self._feed.feeds[message.shard].request_deferred_views(now)
             case RegisterReply() | HolderAnnouncement():
                 self.operator_state.client.handle_message(now, source, message)
-            case ArchiveReply():
-                self._archiver.handle_reply(now, source, message)
-            case ArchiveNotice():
-                self._archiver.handle_notice(now, source, message)
+            case _ if isinstance(message, TabletArchiveMessage):
+                self._archiver.handle_message(now, source, message)
             case HistoryRequest() | HistoryReply():
                 self._copier.handle_message(now, source, message)
             case ChunkRequest() | Chunk():
@@ -250,9 +248,13 @@ class Tablet(MeshNode):
             self._regions.mark_region(now, priority_tiles, self._verifies_floor)
         if self._is_directing:
             self._regions.poll(now, lambda: self._contacts.locate_scouts(now))
-        self._feed.poll(now, self._reconciler.is_restoring(now), self._contacts.backlog_at)
+        is_catching_up = self._reconciler.is_restoring(now) or self._archiver.lag.is_excessive(now)
+        self._feed.poll(now, is_catching_up, self._contacts.backlog_at)
         self._archiver.record_withholding(now, self._get_withholding_flags(now))
-        self._archiver.poll(now, self._feed.is_lightly_loaded, self._feed.has_spare_air_time)
+        for shard, feed in self._feed.feeds.items():
+            if feed.status and feed.status.archive_backlog and feed.contact_at is not None:
+                self._archiver.record_backlog(feed.contact_at, shard, feed.status.archive_backlog)
+        self._archiver.poll(now, self._feed.has_spare_air_time)
 
     def get_deadline(self) -> float:
         return min(self._mesh.get_deadline(), self._tick_s)
@@ -329,7 +331,7 @@ class Tablet(MeshNode):
                 self._times.record_observation(now, item.tile, item.observed_at, held.digest)
         feed.record_batch(now, batch, deferred_tiles, is_stored)
         self._stalls.record_index(feed.tiles[0], batch.index)
-        self._archiver.record_index(batch.shard, batch.index)
+        self._archiver.record_index(now, batch.shard, batch.index)
 
     def _get_withholding_flags(self, now: float) -> dict[int, bool]:
         """The last status of a shard that has fallen silent says nothing of its copies."""

@@ -7,14 +7,15 @@ That the entry is committed is not enough: its other holders may have lost their
 If those confirmations come from floors that one collapse can destroy, the answer is `WITHHELD`
 until they spread or a tablet has archived the entry. So it is while a lost member's replacement is
 catching up. Readers see the delta meanwhile, and its scout keeps the samples.
-In a building of one floor, that holds for every delta, so the leader acknowledges unasked.
+In a building of one floor or with a radio time, every delta waits for the archive. The leader then
+acknowledges unasked, in the order of the log.
 """
 
 import math
 from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Final, NamedTuple
+from typing import Final
 
 from msgspec.structs import replace
 
@@ -55,7 +56,8 @@ _MAX_WRITER_COUNT: Final = 300
 """Waiters and holders per replica, shared equally by the shards that it leads."""
 _LOW_MEMORY_COUNT: Final = 8
 _PENDING_BYTES: Final = 350
-_UNARCHIVED_BYTES: Final = 500
+_MAX_ACKNOWLEDGEMENT_COUNT: Final = 32
+"""Of the entries that one round of confirmations acknowledges unasked."""
 _QUEUED_BASE_BYTES: Final = 430
 
 
@@ -66,12 +68,6 @@ class _PendingDelta:
     """None for an inherited entry, until its scout asks again."""
     is_inherited: bool
     """The entry is of an earlier term."""
-
-
-class _UnarchivedDelta(NamedTuple):
-    client: int
-    query: OutcomeQuery
-    outcome: OutcomeRecord
 
 
 class WriteServer:
@@ -99,8 +95,8 @@ class WriteServer:
         self.congestion_end_s = -math.inf
         self._has_checked_spread = False
         self._withheld_clients: set[int] = set()
-        self._unarchived: dict[DeltaId, _UnarchivedDelta] = {}
-        """Withheld deltas that lack only a tablet's copy. Scouts ask about those left out."""
+        self._unarchived_indices = range(0)
+        """They include each delta that this leader has answered and that awaits the archive."""
         self.grants = Grants(
             context.plan.max_base_age, self._versions.__getitem__, self._pending_counts.__getitem__
         )
@@ -113,14 +109,14 @@ class WriteServer:
         return (
             self.grants.nbytes
             + len(self._pending) * _PENDING_BYTES
-            + len(self._unarchived) * _UNARCHIVED_BYTES
             + len(self._queued_bases) * _QUEUED_BASE_BYTES
         )
 
     @property
     def is_withholding(self) -> bool:
         """The wait for a tablet that is archiving does not count, since it is routine."""
-        lacks_tablet = bool(self._unarchived) and not self._archive_server.list_connected_tablets()
+        needs_tablet = bool(self._unarchived_indices) and needs_tablet_copy(self._context.plan)
+        lacks_tablet = needs_tablet and not self._archive_server.list_connected_tablets()
         return lacks_tablet or self.leader.withheld_at < math.inf
 
     @property
@@ -171,17 +167,15 @@ class WriteServer:
 
     def acknowledge_archived_deltas(self) -> None:
         """One round of confirmations serves all that a tablet has archived since the last call."""
-        has_entry = self._archive_server.has_entry
-        deltas = [delta for delta in self._unarchived.values() if has_entry(delta.outcome.index)]
-
-        def acknowledge_deltas(now: float) -> None:
-            for delta in deltas:
-                self._acknowledge_delta(now, *delta)
-
-        last_index = max((delta.outcome.index for delta in deltas), default=0)
-        if deltas and self.leader.confirm_index(last_index, acknowledge_deltas):
-            for delta in deltas:
-                del self._unarchived[delta.query.delta_id]
+        indices = self._unarchived_indices
+        if not indices:
+            return
+        archived_count = self._archive_server.find_acknowledgeable_index() + 1 - indices.start
+        due_indices = indices[: min(max(archived_count, 0), _MAX_ACKNOWLEDGEMENT_COUNT)]
+        if due_indices and self.leader.confirm_index(
+            due_indices[-1], lambda now: self._acknowledge_entries(now, due_indices)
+        ):
+            self._unarchived_indices = indices[len(due_indices) :]
 
     def handle_delta(self, now: float, client: int, delta: Submit | OutcomeQuery) -> None:
         outcome = self._machine.get_final_outcome(delta)
@@ -189,7 +183,12 @@ class WriteServer:
         is_known = pending is not None or (outcome is not None and outcome.index > 0)
         self._context.counters["duplicates_suppressed"] += is_known and isinstance(delta, Submit)
         if outcome is not None and outcome.status == Status.APPLIED:
-            self._confirm_and_acknowledge(client, delta, outcome)
+            if self._archive_server.awaits_archive(outcome.index) and self.leader.is_stored(
+                outcome.index
+            ):
+                self._acknowledge_delta(now, client, delta, outcome)  # The answer is not final.
+            else:
+                self._confirm_and_acknowledge(client, delta, outcome)
         elif get_epoch(delta.base_version) < self._log.epoch and not (
             outcome and outcome.index and get_epoch(outcome.version) == self._log.epoch
         ):
@@ -406,6 +405,16 @@ class WriteServer:
         ):
             self._send_outcome(client, query, Status.BUSY)
 
+    def _acknowledge_entries(self, now: float, indices: range) -> None:
+        for index, entry in self._log.read_entries(indices[0], indices[-1]):
+            submit = entry.command
+            if submit is None or isinstance(submit, Restored):
+                continue
+            client, outcome = submit.delta_id.node_id, self._machine.find_outcome(submit.delta_id)
+            is_scout = client in self._context.plan.possible_scout_ids
+            if is_scout and outcome and (outcome.status, outcome.index) == (Status.APPLIED, index):
+                self._acknowledge_delta(now, client, submit, outcome)
+
     def _acknowledge_delta(
         self, now: float, client: int, delta: Submit | OutcomeQuery, outcome: OutcomeRecord
     ) -> None:
@@ -416,13 +425,11 @@ class WriteServer:
         if (has_copies and not needs_tablet) or self._archive_server.has_entry(outcome.index):
             awaits_archive = self._archive_server.awaits_archive(outcome.index)
             status = Status.UNARCHIVED if awaits_archive else Status.APPLIED
-            self._unarchived.pop(delta.delta_id, None)
-        elif needs_tablet:
-            if len(self._unarchived) < self._limit_count(_MAX_PENDING_COUNT):
-                query = OutcomeQuery(delta.delta_id, delta.tile, delta.base_version)
-                self._unarchived[delta.delta_id] = _UnarchivedDelta(client, query, outcome)
-        elif len(self._withheld_clients) < _MAX_PENDING_COUNT:
+        elif not needs_tablet and len(self._withheld_clients) < _MAX_PENDING_COUNT:
             self._withheld_clients.add(client)
+        if status != Status.APPLIED and (needs_tablet or self._context.plan.radio_time_s):
+            indices = outcome.index, *self._unarchived_indices[:1], *self._unarchived_indices[-1:]
+            self._unarchived_indices = range(min(indices), max(indices) + 1)
         self._context.counters["withheld_outcomes"] += status == Status.WITHHELD
         version = replace_epoch(outcome.version, self._log.epoch)  # See `is_epoch_applied`.
         self._send_outcome(client, delta, status, version)

@@ -7,7 +7,7 @@ from tilemesh.protocol.mission import MissionPlan, compute_closing_margin
 COPY_COUNT: Final = 2
 """The tablets that a leader waits for, so that any one of them can be lost."""
 _ASSUMED_RATE_FRACTION: Final = 0.15
-"""Of the bit rate. It is under half of what a tablet requests once the archive has priority."""
+"""Of the bit rate. It is about half of what the primary tablets fetch."""
 
 
 def compute_closing_time(plan: MissionPlan) -> float:
@@ -22,6 +22,5 @@ def compute_half_time(plan: MissionPlan) -> float:
 
 def compute_backlog_limit(plan: MissionPlan, now: float) -> float:
     """Return the bytes that each shard can still archive, if all do so at once."""
-    stream_count = len(plan.replica_ids) * min(COPY_COUNT, len(plan.tablet_ids))
-    bytes_per_s = _ASSUMED_RATE_FRACTION * plan.radio.bytes_per_s / stream_count
+    bytes_per_s = _ASSUMED_RATE_FRACTION * plan.radio.bytes_per_s / len(plan.replica_ids)
     return bytes_per_s * (compute_closing_time(plan) - now)

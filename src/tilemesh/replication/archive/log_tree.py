@@ -9,7 +9,12 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from tilemesh.protocol.messages import Submit
-from tilemesh.replication.archive.messages import LOG_START, LogPosition, Segment
+from tilemesh.replication.archive.messages import (
+    LOG_START,
+    LogPosition,
+    Segment,
+    take_segment_entries,
+)
 from tilemesh.replication.raft.messages import Entry
 
 
@@ -93,6 +98,15 @@ class LogTree:
 
     def list_entries(self, end: LogPosition) -> list[Entry[Submit]]:
         return [self._nodes[position][1] for position in self._iterate_backwards(end)][::-1]
+
+    def read_segment(self, shard: int, previous: LogPosition) -> Segment:
+        """Return the next committed entries of the current log; none if it lacks `previous`."""
+        end = self.find_committed_end(self.end)
+        if self._find_ancestor(end, previous.index) != previous:
+            return Segment(shard, LOG_START, (), 0)
+        entries = take_segment_entries(self.list_entries(end)[previous.index :])
+        is_final = previous.index + len(entries) == end.index and self.is_final(end)
+        return Segment(shard, previous, entries, end.index, is_final)
 
     def list_term_ends(self) -> list[LogPosition]:
         """Return the last position of each term. They determine the positions of the tree."""

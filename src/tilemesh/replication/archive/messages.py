@@ -1,6 +1,7 @@
-"""A tablet asks a replica for the entries that follow what it has archived of a shard."""
+"""A tablet asks a replica or a tablet for the entries that follow what it has of a shard."""
 
-from typing import Annotated, Final
+from collections.abc import Iterable
+from typing import Annotated, Final, get_args
 
 import msgspec
 
@@ -8,6 +9,9 @@ from tilemesh.protocol.messages import Message, Restored, Submit, Unsigned
 from tilemesh.replication.raft.messages import Entry, Members
 
 MAX_SEGMENT_ENTRY_COUNT: Final = 32
+_SEGMENT_BYTES: Final = 4000
+"""A segment takes no further entry once it has this size."""
+_ENTRY_OVERHEAD_BYTES: Final = 32
 
 
 class LogPosition(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -38,6 +42,34 @@ class Segment(msgspec.Struct, frozen=True, array_like=True):
         if not self.entries:
             return self.previous
         return LogPosition(self.entries[-1].term, self.previous.index + len(self.entries))
+
+
+def take_segment_entries(entries: Iterable[Entry[Submit]]) -> tuple[Entry[Submit], ...]:
+    """Return the first of `entries` that fit in one segment."""
+    selected, size_bytes = [], 0
+    for entry in entries:
+        selected.append(entry)
+        size_bytes += _ENTRY_OVERHEAD_BYTES + (entry.command.payload_bytes if entry.command else 0)
+        if size_bytes >= _SEGMENT_BYTES or len(selected) == MAX_SEGMENT_ENTRY_COUNT:
+            break
+    return tuple(selected)
+
+
+class ArchiveBacklog(msgspec.Struct, frozen=True, array_like=True):
+    """A leader's log, if all its acknowledgements wait for the archives."""
+
+    archived_index: Unsigned
+    """The leader knows that enough tablets have the entries up to here."""
+    entry_count: Unsigned
+    """Of the committed entries after that one."""
+
+
+class ArchivedEnd(msgspec.Struct, frozen=True, array_like=True):
+    """What one tablet has synced of a log; see `ArchiveRequest`."""
+
+    tablet_id: Unsigned
+    committed_end: LogPosition
+    replayable_end: LogPosition | None
 
 
 class ArchiveRequest(Message, frozen=True, tag=180):
@@ -72,4 +104,27 @@ class ArchiveNotice(Message, frozen=True, tag=182):
     commit_index: Unsigned
 
 
-ARCHIVE_MESSAGE_TYPES: Final = (ArchiveRequest, ArchiveReply, ArchiveNotice)
+class ArchiveConfirmation(Message, frozen=True, tag=187):
+    """Tells a leader what the sender, and the tablet that has forwarded it, have synced."""
+
+    shard: Unsigned
+    ends: Annotated[tuple[ArchivedEnd, ...], msgspec.Meta(max_length=2)]
+
+
+class ForwardedSegment(Message, frozen=True, tag=183):
+    """From a tablet that has synced `segment`, to the one that divides the shards with it."""
+
+    segment: Segment
+    end: ArchivedEnd
+    leader_id: Unsigned
+    """The replica to which the recipient confirms both copies."""
+
+
+class ArchiveFailure(Message, frozen=True, tag=186):
+    """Tells the other tablets that the sender cannot write its archive."""
+
+
+TabletArchiveMessage = (
+    ArchiveRequest | ArchiveReply | ArchiveNotice | ForwardedSegment | ArchiveFailure
+)
+ARCHIVE_MESSAGE_TYPES: Final = (*get_args(TabletArchiveMessage), ArchiveConfirmation)

@@ -6,7 +6,7 @@ from typing import Final
 from msgspec.structs import replace
 
 from tilemesh.protocol.hardware import TrafficClass
-from tilemesh.protocol.messages import Submit
+from tilemesh.replication.admission.spread import needs_tablet_copy
 from tilemesh.replication.archive.deadline import (
     COPY_COUNT,
     compute_backlog_limit,
@@ -14,20 +14,19 @@ from tilemesh.replication.archive.deadline import (
 )
 from tilemesh.replication.archive.messages import (
     LOG_START,
-    MAX_SEGMENT_ENTRY_COUNT,
+    ArchiveBacklog,
+    ArchivedEnd,
     ArchiveReply,
     ArchiveRequest,
     LogPosition,
     Segment,
+    take_segment_entries,
 )
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.epochs import get_term_epoch
 from tilemesh.replication.raft.group import Group
-from tilemesh.replication.raft.messages import Entry
 from tilemesh.replication.storage.shard_log import ShardLog
 
-_SEGMENT_BYTES: Final = 1500
-"""A segment takes no further entry once it has this size."""
 _TABLET_BYTES: Final = 200
 
 
@@ -67,19 +66,39 @@ class ArchiveServer:
         """Return whether the entry would end with the radios, if the tablets were cut off now."""
         return self._context.plan.radio_time_s is not None and index > self._find_archived_index()
 
+    def find_acknowledgeable_index(self) -> int:
+        """Return the index up to which no acknowledgement waits for a tablet."""
+        has_radio_time = self._context.plan.radio_time_s is not None
+        return self._find_archived_index() if has_radio_time else self._find_replayable_index()
+
+    def measure_backlog(self) -> ArchiveBacklog | None:
+        plan = self._context.plan
+        if plan.radio_time_s is None and not needs_tablet_copy(plan):
+            return None
+        index = min(self.find_acknowledgeable_index(), self._log.commit_index)
+        return ArchiveBacklog(index, self._log.commit_index - index)
+
+    def record_end(self, end: ArchivedEnd) -> None:
+        if end.tablet_id in self._context.plan.tablet_ids:
+            self._archived_ends[end.tablet_id] = end.committed_end
+            self._replayable_ends[end.tablet_id] = end.replayable_end or end.committed_end
+            self._failing_ids.discard(end.tablet_id)
+
     def handle_request(self, now: float, tablet_id: int, request: ArchiveRequest) -> None:
         """A replica without a leader also sends uncommitted entries: readers may have seen some."""
         log, group, previous = self._log, self._group, self._find_common_position(request)
-        self._archived_ends[tablet_id] = request.committed_end
-        self._replayable_ends[tablet_id] = request.replayable_end or request.committed_end
-        self._failing_ids.discard(tablet_id)
+        self.record_end(ArchivedEnd(tablet_id, request.committed_end, request.replayable_end))
         if not request.can_store:
             self._failing_ids.add(tablet_id)
         is_connected = group.is_connected(now)
         last_index = log.commit_index if is_connected else log.last_index
         segment = Segment(log.group, LOG_START, (), 0)
         if previous is not None:
-            entries = self._read_entries(previous.index + 1, last_index)
+            # One entry lets a tablet find out whether its file still fails.
+            end_index = last_index if request.can_store else min(last_index, previous.index + 1)
+            entries = take_segment_entries(
+                entry for _, entry in log.read_entries(previous.index + 1, end_index)
+            )
             segment = Segment(log.group, previous, entries, log.commit_index)
         leader = group.leader if is_connected else None
         members = log.configuration.members
@@ -121,15 +140,6 @@ class ArchiveServer:
                 return position
         is_superseded = get_term_epoch(request.committed_end.term) < get_term_epoch(log.end[0])
         return LOG_START if is_superseded else None
-
-    def _read_entries(self, first_index: int, last_index: int) -> tuple[Entry[Submit], ...]:
-        entries, size_bytes = [], 0
-        for _, entry in self._log.read_entries(first_index, last_index):
-            entries.append(entry)
-            size_bytes += self._log.estimate_entry_bytes(entry)
-            if size_bytes >= _SEGMENT_BYTES or len(entries) == MAX_SEGMENT_ENTRY_COUNT:
-                break
-        return tuple(entries)
 
     def _send_reply(self, tablet_id: int, request: ArchiveRequest, reply: ArchiveReply) -> None:
         traffic_class = TrafficClass.CATCH_UP if request.has_priority else TrafficClass.BACKLOG
