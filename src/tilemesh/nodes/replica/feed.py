@@ -46,8 +46,10 @@ _MAX_FORWARDED_COUNT: Final = 8
 _IDLE_TICK_S: Final = 0.5
 _NEXT_BATCH_S: Final = 0.02
 """The radio is served between two batches."""
-_MARKING_GAIN_M2: Final = 4.0
-"""A sign or a person travels like this much new surface."""
+_PICTURE_GAIN_M2: Final = 4.0
+"""A person's picture travels like this much new surface."""
+_MARKING_GAIN_M2: Final = 1.5
+"""The same for a sign. Its view has three times the bytes of one of geometry."""
 _MIN_PICTURE_GAIN: Final = 0.5
 _DRAIN_REPORT_COUNT: Final = 3
 """A tablet learns of a lost batch from one of this many statuses."""
@@ -280,9 +282,7 @@ class Feed:
             if (state := self._service.load_state(tile)) is None:
                 continue
             version = self._service.get_tile_version(tile)
-            # A tablet that has lost its map gets all geometry first, at a tenth of the bytes.
-            has_appearance = state.appearance and not queue.is_required(tile)
-            is_full = has_appearance or priority != FeedPriority.GEOMETRY
+            is_full = queue.is_appearance_due(tile) or priority != FeedPriority.GEOMETRY
             quality = Quality.FULL if is_full else Quality.GEOMETRY
             quality = max(quality, queue.get_sent_version(tile).quality)
             view = model.build_view(state, quality if queue.is_pending(tile) else Quality.EVIDENCE)
@@ -324,11 +324,14 @@ class Feed:
         view_id = ViewId(sent.version, state.digest, sent.quality)
         return view_id, self._context.model.build_view(state, sent.quality)
 
-    def _measure_gains(self, queue: FeedQueue, tile: int) -> tuple[float, float, bool]:
-        """Return what a view would gain in geometry and appearance, and if it is complete."""
+    def _measure_gains(self, queue: FeedQueue, tile: int) -> tuple[float, float, bool, bool]:
+        """Return the arguments of `FeedQueue.record_gain` from `gain_m2` on.
+
+        While the map grows, a sign follows in a second view if the geometry gains more.
+        """
         state, model = self._service.load_state(tile), self._context.model
         if state is None:
-            return 0.0, 0.0, False
+            return 0.0, 0.0, False, False
         _, reference = self._load_reference(queue, tile)
         quality = Quality.GEOMETRY if reference is None else reference.quality
         view = model.build_view(state, quality)
@@ -337,13 +340,15 @@ class Feed:
             view = model.build_view(state, Quality.FULL)
         color_gain = model.appearance.measure_gain(view, reference)
         # Until the permit, the only colours of low contrast that a search writes are of people.
-        is_picture = (
-            view.findings and color_gain >= _MIN_PICTURE_GAIN and not has_permit(self._context)
-        )
-        if is_picture or (view.appearance and model.appearance.has_new_markings(view, reference)):
+        is_growing = not has_permit(self._context)
+        is_appearance_due = bool(state.appearance) and not is_growing
+        if view.findings and color_gain >= _MIN_PICTURE_GAIN and is_growing:
+            gain_m2, is_appearance_due = gain_m2 + _PICTURE_GAIN_M2, True
+        elif view.appearance and model.appearance.has_new_markings(view, reference):
+            is_appearance_due |= gain_m2 < _MARKING_GAIN_M2
             gain_m2 += _MARKING_GAIN_M2
         is_complete = measure_level(view) >= NEARLY_COMPLETE_LEVEL
-        return gain_m2, color_gain, is_complete
+        return gain_m2, color_gain, is_complete, is_appearance_due
 
     def _create_status(self, now: float, session: _Session) -> FeedStatus | None:
         """Return None unless this replica still leads the shard, and can commit."""

@@ -75,6 +75,7 @@ _TILE_ROW: Final = np.dtype(
         ("is_required", np.bool_),  # After a loss, a restart or a recovery. It is sent whole.
         ("has_small_gain", np.bool_),  # At its last comparison with the held view.
         ("is_complete", np.bool_),  # Nearly all of its cells are known.
+        ("is_appearance_due", np.bool_),  # A view of its new geometry is sent at full quality.
         ("is_sighted", np.bool_),  # Its observation time has not been sent.
         ("gain_m2", np.float16),  # NaN until the latest version is compared with the held view.
         ("color_gain", np.float16),  # See `AppearanceModel.measure_gain`.
@@ -158,6 +159,10 @@ class FeedQueue:
     def is_required(self, tile: int) -> bool:
         return bool(self._get_row(tile)["is_required"])
 
+    def is_appearance_due(self, tile: int) -> bool:
+        """A tablet that has lost its map gets all geometry first, at a tenth of the bytes."""
+        return bool(self._get_row(tile)["is_appearance_due"]) and not self.is_required(tile)
+
     def measure_demand(self, now: float, tiles: Iterable[int]) -> tuple[int, int]:
         """Return `FeedViews.demand_m2` and `wait_s` of a batch of new geometry with `tiles`."""
         rows = [self._get_row(tile) for tile in tiles]
@@ -184,14 +189,20 @@ class FeedQueue:
         row["gain_m2"] = 0.0 if sent.version >= version else math.nan
 
     def record_gain(
-        self, now: float, tile: int, gain_m2: float, color_gain: float, is_complete: bool = True
+        self,
+        now: float,
+        tile: int,
+        gain_m2: float,
+        color_gain: float,
+        is_complete: bool = True,
+        is_appearance_due: bool = False,
     ) -> None:
         row = self._get_row(tile)
         gain_m2 = max(gain_m2, _REQUIRED_GAIN_M2 * row["is_required"])
         # A first view is never a refinement, since a status must show that the tile is mapped.
         gain_m2 = max(gain_m2, 2 * MIN_GAIN_M2 * (not row["sent_version"]))
         row["gain_m2"], row["color_gain"] = gain_m2, color_gain
-        row["is_complete"] = is_complete
+        row["is_complete"], row["is_appearance_due"] = is_complete, is_appearance_due
         row["has_small_gain"] = gain_m2 < _SMALL_GAIN_M2
         self._grown_at = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_at
 
@@ -248,7 +259,7 @@ class FeedQueue:
             row = self._get_row(view.tile)
             row["sent_version"], row["sent_quality"] = view.version, view.quality
             row["sequence"], row["is_pending"] = batch.sequence, view.quality < Quality.FULL
-            may_lack_markings = row["is_required"] and row["is_pending"]
+            may_lack_markings = row["is_pending"] and (row["is_required"] or row["color_gain"] > 0)
             row["gain_m2"], row["color_gain"] = math.nan if may_lack_markings else 0.0, 0.0
             row["is_required"] = row["is_sighted"] = False
             if view.quality == Quality.FULL:
