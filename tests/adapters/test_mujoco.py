@@ -170,13 +170,17 @@ def test_swarm_maps_a_generated_building_and_obeys_a_recall(tmp_path, tiny_path)
     assert counters.sent_bytes["delta"] > 0
 
 
-def test_mission_outlasts_a_stall_of_the_physics_and_is_scored_at_its_end(tmp_path, tiny_path):
+def test_mission_outlasts_a_stall_and_a_recall_and_is_scored_at_its_end(tmp_path, tiny_path):
     directory = RunDirectory(tmp_path / "run")
     with start_swarm(directory, tiny_path, "duration_s=20", "drain_s=4") as process:
+        url = next(line.split()[-1] for line in process.stdout if "Tablet: " in line)
         wait_until(lambda: process.poll() is not None or directory.read_final_telemetry("tablet"))
         process.send_signal(signal.SIGSTOP)
         time.sleep(12)  # Longer than the devices' timeouts.
         process.send_signal(signal.SIGCONT)
+        wait_until(lambda: directory.read_final_telemetry("tablet")[-1].t > 8)
+        options = {"json": {"order": "return"}, "trust_env": False, "timeout": None}
+        httpx.put(f"{url}api/flight-order?timeout_s=0", **options).raise_for_status()
         output, _ = process.communicate()
     assert process.returncode == 0, output
     assert "restart its node" not in output

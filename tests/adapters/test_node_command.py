@@ -52,15 +52,28 @@ SHIFTED_MAIN = (
     "time.time = lambda: read() + offset_s\n"
     "from tilemesh.cli.main import main; main()"
 )
+LATE_STARTUP_CLOCK = """
+import time, types
+from tilemesh.adapters import supervised_sensor as module
+start_times, describe_conflict = [], module.SupervisedSensor._describe_conflict
+def start_clock(*arguments, **keywords):
+    start_times.append(time.monotonic())
+    return describe_conflict(*arguments, **keywords)
+def read_clock():
+    return time.monotonic() - start_times[0] if start_times else 0.0
+module.SupervisedSensor._describe_conflict = start_clock
+module.time = types.SimpleNamespace(monotonic=read_clock, sleep=time.sleep)
+"""
+"""`startup_timeout_s` counts from the first comparison of poses, however slow the discovery is."""
 
 
 class Node:
-    """A process whose system clock is `offset_s` ahead."""
+    """A process whose system clock is `offset_s` ahead, and which first runs the code `setup`."""
 
-    def __init__(self, directory, name, stack, *options, config=None, offset_s=0):
+    def __init__(self, directory, name, stack, *options, config=None, offset_s=0, setup=""):
         path = directory.path / "configs" / f"{name}.toml"
         path.write_text(format_devices(config or DevicesConfig(RadioConfig("udp"))))
-        command = [sys.executable, "-c", SHIFTED_MAIN, str(offset_s), "node", "--no-viewer"]
+        command = [sys.executable, "-c", setup + SHIFTED_MAIN, str(offset_s), "node", "--no-viewer"]
         command += "--config", path.with_suffix(".json"), "--devices", path, *options
         self.process = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
@@ -194,7 +207,7 @@ def test_silent_autopilot_ends_the_start(site):
 
 
 def test_camera_in_another_frame_ends_the_start(site, stack):
-    scout = Scout(site, stack, pose_offset_m=2.0, startup_timeout_s=15)
+    scout = Scout(site, stack, pose_offset_m=2.0, startup_timeout_s=15, setup=LATE_STARTUP_CLOCK)
     scout.wait_for_text("the camera is 2.0 m from the autopilot's position")
     assert scout.process.wait() == 2
 

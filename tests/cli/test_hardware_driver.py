@@ -250,8 +250,10 @@ def test_example_flies_a_site_shows_it_on_the_tablet_and_exports_it(tmp_path):
 def test_trajectory_is_what_the_driver_reported(tmp_path, tiny_path):
     class ScriptedDrone(BenchDrone):
         def get_position(self):
-            return 1 + self.get_time() / 10, 2.0, 1.5
+            report_times.append(self.get_time())
+            return 1 + report_times[-1] / 10, 2.0, 1.5
 
+    report_times = []
     world = plan_mission(tmp_path, tiny_path, ["duration_s=8"])
     with (
         start_command("node", "--config", remove_nodes(tmp_path, 5), "--no-viewer") as others,
@@ -264,5 +266,10 @@ def test_trajectory_is_what_the_driver_reported(tmp_path, tiny_path):
     run_command("collect", tmp_path / "plan", "--output", tmp_path / "run")
     assert (tmp_path / "run" / "report.json").exists()
     t, x, y, _, _ = read_trajectory(tmp_path / "run", "scout-005").T
-    assert x == pytest.approx(1 + t / 10, abs=0.1)
+    # A row has the time of its cycle, which a pause of the process separates from the report's.
+    times = np.array([0, *report_times, math.inf])
+    assert len(t) > 1
+    for row_s, report_s in zip(t, (x - 1) * 10, strict=True):
+        (indices,) = np.nonzero(np.abs(times[1:-1] - report_s) < 1e-4)
+        assert times[indices[0]] - 0.5 < row_s < times[indices[-1] + 2] + 0.5
     assert set(y) == {2.0}

@@ -27,3 +27,12 @@ To score an interrupted flight, `tilemesh mujoco` now writes `run.json` after Ct
 
 A first version waited for every node's telemetry before the launch, and hung: a host's nodes write none before second 0, and drivers without such a host exchange no frame while their clocks stand.
 Hosts in lockstep cannot be launched by a report of second 0 either: the first waits for the second, which learns the time only from the answer.
+
+## The last four windows
+
+| Test | Now |
+|---|---|
+| A driver's trajectory | Each row must hold a position that the driver reported, at a time between its neighbouring reports. It allowed 1 s of wall time |
+| A camera in another frame | Its 15 s count from the first comparison of poses, so a slow discovery changes no message |
+| The site example | **Still 40 s.** Its scouts have landed by about 32 s, also at a load of 60 on 32 cores. Ending it on events failed: its air, which a driver's radio runs, did not skip to the end, and the test took 450 s |
+| A silent camera | **Still 8 s,** the timeout that it tests. It fails only if the camera's thread or the node stalls for that long |

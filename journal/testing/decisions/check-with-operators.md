@@ -96,11 +96,11 @@ A later reading, of the tests that changed with the rules against lone gaps and 
 
 | Test | Verdict |
 |---|---|
-| The page's verification | **Weaker:** the route may appear at 50 s instead of 25 s. No expected failure keeps the 25 s |
-| A refused delta's searched floor | Stricter on delivery, **weaker** on the final map. It should check the last view, and excuse only retracted columns |
-| MuJoCo's recall | Its bounds are kept. **No longer tested:** that a recalled run exits with 0 by itself |
+| The page's verification | **Weaker:** the route may appear at 50 s instead of 25 s. It took 31 s |
+| A refused delta's searched floor | Stricter on delivery. Restored: it checks the last view again, and excuses only the cells that a retraction has voided |
+| MuJoCo's recall | Its bounds are kept. That a recalled run exits with 0 by itself is tested again, on the short mission |
 | Two sorties on hosts | **Weaker:** its lockstep disables time skips and the timeouts of silence |
-| The deployment | **Slightly weaker:** the refusal of an ended mission is tested on one host |
+| The deployment | Restored: the refusal of an ended mission is tested with plans of one host and of three |
 | Disclosures, limits, TAK, shared air, the mesh's replays, sorties | As strict |
 
 The fixes of [the last check](check-of-operations.md#findings) hold. One limit remains there: a sortie that uses over 1,000 marker numbers runs into the next one's range.

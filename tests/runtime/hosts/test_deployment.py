@@ -95,9 +95,10 @@ def test_hosts_fly_one_mission_with_a_restart_and_are_collected(tmp_path):
     assert "no source has run" in partial_record.invalid_reasons[-1]
 
 
-def test_host_of_a_finished_mission_is_refused(tmp_path):
+@pytest.mark.parametrize("host_count", [1, 3])
+def test_host_of_a_finished_mission_is_refused(tmp_path, host_count):
     world, options = create_world(2), create_options({}, speed=2)
-    plan_deployment(world, create_hosts(1), tmp_path, MANUAL_START_S, options)
+    plan_deployment(world, create_hosts(host_count), tmp_path, MANUAL_START_S, options)
     process_id = fork_process(lambda: run_config(tmp_path / "configs/host-0.json", world, options))
     launch_mission(RunDirectory(tmp_path))
     assert os.waitpid(process_id, 0)[1] == 0
