@@ -8,6 +8,9 @@ import pytest
 
 from testbed.findings import ROOM_GRID, approach_boxes, sample_solid_person
 from tilemesh.model.field.cell_sets import convert_to_mask
+from tilemesh.model.findings.detector import MIN_CONFIDENCE
+from tilemesh.model.findings.tracks import Track
+from tilemesh.model.findings.warm_regions import SurfaceCues, WarmRegion
 from tilemesh.protocol.hardware import Detection
 
 RED, BLUE = (190, 50, 40), (40, 60, 150)
@@ -162,3 +165,33 @@ def test_floor_under_an_unreported_detection_is_not_searched(other_count):
     assert reports == []
     assert count_searched_cells(searched_cells, person) == 0
     assert sum(cells.bit_count() for cells in searched_cells.values()) > 50
+
+
+@pytest.mark.parametrize("height_m", [0.25, 0.01], ids=["solid", "flush"])
+@pytest.mark.parametrize(("object_c", "report_count"), [(23.5, 0), (30, 1)])
+def test_cold_ceiling_does_not_make_a_lukewarm_object_a_person(object_c, report_count, height_m):
+    def cool_upper_rows(frame):
+        thermal = frame.thermal.copy()
+        thermal[: 2 * len(thermal) // 5] = 13
+        return replace(frame, thermal=thermal)
+
+    boxes = create_person(object_c, height_m)
+    reports, searched_cells = approach_boxes(boxes, cool_upper_rows, ambient_c=19)
+    assert len(reports) == report_count
+    assert count_searched_cells(searched_cells, boxes) == 0
+
+
+@pytest.mark.parametrize(("pixel_count", "is_person"), [(3, True), (12, False)])
+def test_area_of_a_view_with_few_pixels_does_not_reject_a_person(pixel_count, is_person):
+    """A pixel at a grazing angle may cover a square metre."""
+
+    def create_region(pixel_count, area_m2):
+        points = np.random.default_rng(0).uniform((0, 0, 0), (1.2, 0.6, 0), (pixel_count, 3))
+        shares, areas_m2 = np.ones(pixel_count), np.full(pixel_count, area_m2 / pixel_count)
+        cues = SurfaceCues(0.7, 1, 0.9, 0.6, 30)
+        return WarmRegion((0.6, 0.3, 0), points, shares, areas_m2, 31, 30, 5.5, 12, cues)
+
+    track = Track(0, (0.6, 0.3, 0))
+    track.add_region(0, create_region(pixel_count, 3.3))
+    track.add_region(1, create_region(9, 0.6))
+    assert (track.compute_confidence() >= MIN_CONFIDENCE) == is_person

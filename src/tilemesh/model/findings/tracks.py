@@ -69,7 +69,10 @@ class Track:
         self._core_c = max(self._core_c, region.core_c)
         self._excess_k = max(self._excess_k, region.excess_k)
         self._contrast_k = max(self._contrast_k, region.contrast_k)
-        self.area_m2 = max(self.area_m2, float(region.shares @ region.areas_m2))
+        area_m2 = float(region.shares @ region.areas_m2)
+        if pixel_count < _PIXEL_COUNT[1]:  # At a grazing angle, one pixel exceeds a body's area.
+            area_m2 = min(area_m2, _AREA_M2[1])
+        self.area_m2 = max(self.area_m2, area_m2)
         points = np.column_stack([region.points - self._origin, np.ones(len(region.points))])
         self._moments += points.T * (np.square(region.shares) / region.areas_m2) @ points
 

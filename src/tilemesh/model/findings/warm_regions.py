@@ -27,6 +27,8 @@ _MIN_BODY_C: Final = 25.5
 """Of a whole pixel on clothes, on a temperate site."""
 _BODY_CONTRAST_K: Final = 3.0, 9.5
 """That temperature is kept within this range above the ambient one."""
+_LOCAL_CONTRAST_K: Final = 6.0
+"""A body under `_MIN_BODY_C` must also exceed its own background by this much."""
 _AMBIENT_QUANTILE: Final = 0.3
 _SEED_CONTRAST_K: Final = 5.0
 _SOLID_CONTRAST_K: Final = 5.5
@@ -236,6 +238,8 @@ def _measure_region(
     color_cues = _compare_colors(frame, sample_colors(frame, is_region), shares, ring_colors)
     values_c = np.sort(image[is_region])
     peak_c, mixed_count = float(values_c[-1]), 1 + int(_MIXED_SHARE * len(values_c))
+    # Cold surface elsewhere in the image does not lower a body's temperature in mild surroundings.
+    body_c = max(body_c, min(_MIN_BODY_C, peak_c - contrast_k + _LOCAL_CONTRAST_K))
     return WarmRegion(
         tuple(center.tolist()),
         points,
