@@ -276,8 +276,8 @@ class Link:
                 self._unanswered.append(body)
             elif context.is_router(self.peer):  # A crowd of scouts would keep its links busy.
                 self._session.repeat_reply()
-            is_leaving = self.is_marginal and context.load_meter.is_saturated
-            idle_share = 1.0 if is_leaving else (1 - report.channel_load) ** 2
+            # A busy peer misses attempts. On a saturated channel they are too dear to go on.
+            idle_share = 1.0 if context.load_meter.is_saturated else (1 - report.channel_load) ** 2
             failure_count = math.ceil(report.attempt_count * idle_share)
             self._attempt_count += failure_count
             self._record_attempts(failure_count, 0)

@@ -169,7 +169,7 @@ class Tuning(NamedTuple):
     busy_window: float = 7000.0
     """Added to that, times the square of the channel's load above `busy_load`."""
     busy_load: float = 0.27
-    max_window: float = 220.0
+    max_window: float = 70.0
     sense_window: float = 1.1
     """The least window after a busy carrier sense."""
     window_decay: float = 0.7
@@ -178,7 +178,7 @@ class Tuning(NamedTuple):
     """Of a large window, for a frame with priority."""
     crowded_load: float = 0.45
     """Replaces `busy_load` for the least window of a frame without priority, failed or not."""
-    crowd_window: float = 120.0
+    crowd_window: float = 50.0
     """Limits that."""
     success_share: float = 0.5
     """Of the window, after an acknowledgement."""
