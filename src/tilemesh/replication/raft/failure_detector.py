@@ -229,6 +229,7 @@ class FailureDetector:
             return Suspicion.GONE if is_gone else Suspicion.DOWN
         timeout_s = _MISSED_BEACONS_S * delay_factor * peer.is_neighbour * self._slow_radio_factor
         timeout_s *= 1 + _CONTENTION_DELAY_FACTOR * self._mesh.get_contention()
+        timeout_s += self._timers.scale_timeout_by_saturation(_MISSED_BEACONS_S) - _MISSED_BEACONS_S
         is_missing = absence_s > timeout_s or peer.reported_s > self._mesh.get_last_heard(replica)
         return Suspicion.MISSING if is_missing else Suspicion.NONE
 
@@ -270,7 +271,7 @@ class FailureDetector:
         peer.alive_s = max(peer.alive_s, alive_s)
 
     def _exceeds_timeout(self, replica: int, duration_s: float, timeout_s: float) -> bool:
-        timeout_s *= self._slow_radio_factor
+        timeout_s = self._timers.scale_timeout_by_saturation(timeout_s * self._slow_radio_factor)
         if timeout_s < duration_s < timeout_s + _REROUTE_S and self._peers[replica].is_neighbour:
             return self._are_both_landed(replica)
         return duration_s > timeout_s

@@ -392,7 +392,7 @@ class Leader:
             timeout_s = 2 * _SUSPECT_RETRY_S
         elif not may_retry_early or detector.get_suspicion(now, follower) >= Suspicion.DOWN:
             timeout_s = max(timeout_s, self._host.timers.get_backoff_s(now - progress.waiting_s))
-        factor = 1.0 if is_member else mesh.get_retry_factor()
+        factor = math.sqrt(1 + mesh.get_saturation()) if is_member else mesh.get_retry_factor()
         if self.is_configuration_pending and not self.may_commit:  # Commits await the witnesses.
             factor = math.sqrt(factor)
         is_queued = mesh.is_queued(follower, ("append", self._log.group))

@@ -217,16 +217,16 @@ class Reconfigurer:
         has_priority = (
             is_blocked and not is_idle_seal and (current.in_sync or leader.has_waiting_clients)
         )
-        is_due = now - self._changed_s > max(_COALESCING_S, self._commit_delay_s)
+        waited_s = (now - self._changed_s) / self._host.timers.scale_timeout_by_saturation(1)
+        is_due = waited_s > _COALESCING_S and now - self._changed_s > self._commit_delay_s
         if leader.may_commit and _names_only_launch_voters(current, proposal):
             is_complete, is_due = (
                 False,
-                now - self._changed_s > min(_NAMING_DELAY * self._commit_delay_s, _MAX_NAMING_S),
+                waited_s > min(_NAMING_DELAY * self._commit_delay_s, _MAX_NAMING_S),
             )
         if leader.may_commit and self._moves_only_live_witnesses(proposal):
-            is_due &= now - self._changed_s > _WITNESS_COALESCING_S
+            is_due &= waited_s > _WITNESS_COALESCING_S
         if not current.in_sync:
-            waited_s = now - self._changed_s
             is_invited = target_ids.issubset(proposal.list_participant_ids())
             has_priority = has_priority and (is_invited or waited_s > _INVITATION_TIMEOUT_S)
             is_due &= bool(proposal.in_sync) or waited_s > _EMPTY_DELAY_S

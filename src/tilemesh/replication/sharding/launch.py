@@ -41,10 +41,11 @@ class ElectionDelay:
 
     def list_candidates(self, now: float) -> list[int]:
         """Return the voters that are not missing, starting with the one that is to lead."""
+        timeout_s = self._context.timers.scale_timeout_by_saturation(_MISSING_TIMEOUT_S)
         return [
             voter
             for voter, routed_s in self._routed_s.items()
-            if voter == self._context.node_id or now - routed_s < _MISSING_TIMEOUT_S
+            if voter == self._context.node_id or now - routed_s < timeout_s
         ]
 
     def record_client(self, now: float) -> None:
@@ -66,7 +67,8 @@ class ElectionDelay:
         if now >= self._end_s:
             return True
         candidates = self.list_candidates(now)
-        lost_count = sum(now - t > _LOST_TIMEOUT_S for t in self._routed_s.values())
+        timeout_s = self._context.timers.scale_timeout_by_saturation(_LOST_TIMEOUT_S)
+        lost_count = sum(now - t > timeout_s for t in self._routed_s.values())
         is_at_risk = lost_count > (len(self._routed_s) == BASE_VOTER_COUNT)
         has_quorum = 2 * len(candidates) > len(self._routed_s)
         is_first = candidates[0] == self._context.node_id

@@ -137,13 +137,14 @@ class Placer:
         is_repairing = sum(n in candidates and candidates[n].is_usable for n in members) < 2
         self._track_repair(is_repairing=is_repairing)
         previous = self._reconfigurer.target
-        may_move = now - self._moved_s >= _MOVE_INTERVAL_S
+        move_interval_s = context.timers.scale_timeout_by_saturation(_MOVE_INTERVAL_S)
+        may_move = now - self._moved_s >= move_interval_s
         if may_move or self._successor not in relays:
             is_arriving = self._is_arriving(now)
             self._successor = None if is_arriving else self._find_nearer_leader(relays, candidates)
         may_move &= not is_repairing
         is_placed = self._is_placed()
-        may_move_witnesses = now - self._moved_s >= _MOVE_INTERVAL_S and (
+        may_move_witnesses = now - self._moved_s >= move_interval_s and (
             is_placed or self._measure_own_distance() < _WITNESS_MOVE_DISTANCE
         )
         situation = Situation(
