@@ -213,7 +213,8 @@ class Advertiser:
         destinations = self._neighbours.destinations
         for request in beacon.requests if context.is_router(context.node_id) else ():
             destinations.requests.add_request(now, request)
-        context.load_meter.record_load_level(now, counter >> beacons.LOAD_LEVEL_SHIFT)
+        if flags & beacons.IS_RELAY:  # A tablet sends too little to know the load.
+            context.load_meter.record_load_level(now, counter >> beacons.LOAD_LEVEL_SHIFT)
         if flags & beacons.IS_UNNUMBERED:
             counter = self._vector.get_newest_sequence(sender, counter)
         self._neighbours.record_beacon(now, sender, flags, counter, beacon, distance_m)
