@@ -415,6 +415,7 @@ class HealingSearch(FaultSearch):
 
     replica_counts = (5, 6, 7, 10)
     placement = "across_floors"
+    floor_count = 4
 
     def __init__(self, seed):
         super().__init__(seed)
@@ -433,7 +434,7 @@ class HealingSearch(FaultSearch):
     def _move(self, node_id):
         cluster, choose = self.cluster, self.random
         replica = cluster.replicas[node_id]
-        replica.position = (choose.uniform(0, 40), 0.0, 3.0 * choose.randrange(4))
+        replica.position = (choose.uniform(0, 40), 0.0, 3.0 * choose.randrange(self.floor_count))
         replica.is_landed = choose.random() < 0.8
         cluster.distant_ids.discard(node_id)
         if choose.random() < 0.2:
@@ -705,6 +706,13 @@ class TwoCopySearch(HealingSearch):
             return self._run_faults()
 
 
+class TowerSearch(SealSearch):
+    """The replicas spread over enough floors for ten voters, and have spare witnesses."""
+
+    replica_counts = (12, 16, 20)
+    floor_count = 12
+
+
 SEARCH_TYPES = (
     FaultSearch,
     SlowApplySearch,
@@ -715,6 +723,7 @@ SEARCH_TYPES = (
     RevivalSearch,
     LaunchSearch,
     TwoCopySearch,
+    TowerSearch,
 )
 
 

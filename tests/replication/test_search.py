@@ -22,6 +22,7 @@ from testbed.replication.search import (
     RevivalSearch,
     SealSearch,
     SlowApplySearch,
+    TowerSearch,
     TwoCopySearch,
     run_seeds,
 )
@@ -149,6 +150,10 @@ def test_search_catches_a_quorum_that_allows_for_one_old_disk(replica_count, mon
     monkeypatch.setattr(RevivalSearch, "replica_counts", (replica_count,))
     with pytest.raises(AssertionError, match="lacks a committed entry"):
         run_seeds(0, 12, RevivalSearch)
+
+
+def test_shards_of_ten_voters_heal():
+    assert run_seeds(0, 4, TowerSearch)["replacements"] > 4
 
 
 def test_no_partition_forks_a_shard():
