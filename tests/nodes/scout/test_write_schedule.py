@@ -23,7 +23,7 @@ TOWER = ("building.floors=6", "swarm.drones=10", "swarm.replicas=6")
 def find_write_time(scout, shard, pending):
     """Return when the first tile of `shard` is written, with evidence that was seen at 0 s."""
     scout._schedule.sensed_s = math.inf
-    groups = scout._schedule.group_tiles({scout._context.placement.get_tiles(shard)[0]: pending})
+    groups = scout._schedule.group_tiles(0, {scout._context.placement.get_tiles(shard)[0]: pending})
     candidates = groups[shard, WriteClass.FRESH]
     return next(
         now
@@ -90,7 +90,7 @@ def test_minor_evidence_waits_no_longer_than_redundant_evidence(start_swarm, sen
         (PendingTile(0, 0, 0, 9), WriteClass.FRESH),
         (PendingTile(0, 0, 0, 9, is_transit=True, is_contradicted=True), WriteClass.FRESH),
     ]:
-        assert list(schedule.group_tiles({tile: pending})) == [(0, expected_class)]
+        assert list(schedule.group_tiles(0, {tile: pending})) == [(0, expected_class)]
 
 
 @pytest.mark.parametrize("is_neighbour", [False, True])

@@ -140,6 +140,8 @@ class CoverageServer:
         context = self._context
         if not page.has_changed and now < page.sent_at + _REPEAT_INTERVAL_S:
             return
+        if not ((info := self._service.get_shard_info(now, page.shard)) and info.connected):
+            return
         for is_texture in (
             (False, True) if has_permit(context) and page.levels[1].any() else (False,)
         ):

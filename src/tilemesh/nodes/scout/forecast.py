@@ -22,6 +22,8 @@ _RESIDUAL_CELL_COUNT: Final = 10
 journal/nodes/decisions/coverage-broadcasts.md."""
 _CONTRADICTION_FACTOR: Final = 4.0
 """A wrong map is worse than an incomplete one."""
+_MAPPED_LEVEL: Final = 9
+"""Rubble and cars keep cells unknown, so a tile with all of its surface may get no higher."""
 _SHARD_BYTES: Final = 100
 
 
@@ -44,6 +46,9 @@ class GainForecast:
     def get_texture_coverage(self, tile: int) -> float:
         """Return a lower bound on the map's `selection.measure_coverage`, as last heard."""
         return float(self._texture_levels[tile] ** 2)
+
+    def is_mapped(self, tile: int) -> bool:
+        return self._map_levels[tile] >= _MAPPED_LEVEL
 
     def handle_coverage(self, now: float, coverage: Coverage) -> None:
         if coverage.shard < len(self._placement.members):

@@ -158,6 +158,7 @@ class Scout(MeshNode):
             return
         if isinstance(message, Coverage):
             self._forecast.handle_coverage(now, message)
+            self._writer.record_leader(now, message.shard, source)
             return
         if isinstance(message, DroneState | PositionBatch):
             self._context.reporter.handle_message(now, source, message)
@@ -276,23 +277,30 @@ class Scout(MeshNode):
         """Start the batches that are due, the one with the most new surface per hop first."""
         evidence, writer, schedule = self._evidence, self._writer, self._schedule
         defers_redundant = self._backlog.defers_redundant_writes(now)
+        refinement_count = writer.count_active_writes(WriteClass.REFINEMENT)
+        defers_refinements = schedule.defers_refinements(now, refinement_count)
         schedule.mark_final_tiles(now, evidence.pending)
         pending_tiles = {
             tile: pending
             for tile, pending in evidence.pending.items()
             if tile not in writer and evidence.exceeds_flush_threshold(pending)
         }
+        groups = schedule.group_tiles(now, pending_tiles)
         batches = [
             schedule.select_batch(now, shard, write_class, candidates)
-            for (shard, write_class), candidates in schedule.group_tiles(pending_tiles).items()
+            for (shard, write_class), candidates in groups.items()
             if not (defers_redundant and write_class is WriteClass.REDUNDANT)
         ]
         for batch in sorted(filter(None, batches), key=lambda batch: -batch.gain_m2):
             if batch.is_remote and writer.has_active_writes(self._remote_shard):
                 continue
+            is_refinement = batch.write_class is WriteClass.REFINEMENT
+            if is_refinement and defers_refinements:
+                continue
             if not self._pacer.is_due(now, batch, is_memory_low=schedule.is_memory_low(now)):
                 continue
             for tile in batch.tiles[: writer.count_free_slots(batch.shard, batch.write_class)]:
+                defers_refinements |= is_refinement
                 self._pacer.record_start(now)
                 self._start_write(now, tile, batch.write_class)
                 self._remote_shard = batch.shard if batch.is_remote else self._remote_shard
@@ -318,5 +326,7 @@ class Scout(MeshNode):
     def _start_write(self, now: float, tile: int, write_class: WriteClass) -> None:
         if write_class is WriteClass.REDUNDANT:
             self._backlog.record_redundant_write(now)
+        elif write_class is WriteClass.REFINEMENT:
+            self._schedule.record_refinement(now)
         if not (write_class is WriteClass.BACKLOG and self._writer.write_on_cached_base(now, tile)):
             self._writer.start_write(now, tile, write_class)

@@ -148,8 +148,12 @@ class TileWriter(ABC, Generic[_Delta]):
         return list(self._writes)
 
     def has_active_writes(self, shard: int | None) -> bool:
+        """Refinements do not count, since they must not hold up other writes."""
         writes = () if shard is None else self._list_shard_writes(shard)
-        return any(write.timeout_count < 2 for write in writes)
+        return any(
+            write.timeout_count < 2 and write.write_class is not WriteClass.REFINEMENT
+            for write in writes
+        )
 
     def list_deltas(self) -> list[_Delta]:
         """Return the deltas that the map may lack."""
@@ -211,6 +215,16 @@ class TileWriter(ABC, Generic[_Delta]):
             delta.submit.tile, write_class, delta=delta
         )
         self._transmit(now, write, sends_payload=False)
+
+    def record_leader(self, now: float, shard: int, leader: int) -> None:
+        """End the search for the leader of `shard`, since `leader` has reported that it commits."""
+        is_valid = shard < len(self._context.placement.members)
+        is_valid &= leader in self._context.plan.replica_ids
+        if not is_valid or self._directory.is_leader(shard, leader):
+            return
+        self._directory.record_leader(shard, leader)
+        self._resume_s.pop(shard, None)
+        self._retarget_writes(shard, leader, now)
 
     def evict_base(self) -> bool:
         return self._reader.evict_base()
@@ -424,6 +438,11 @@ class TileWriter(ABC, Generic[_Delta]):
                 del self._writes[write.tile]
             elif redirect.pause_s or write.is_answered or write.target != leader:
                 write.is_answered, write.deadline_s, write.first_request = True, resume_s, None
+
+    def _retarget_writes(self, shard: int, leader: int, deadline_s: float) -> None:
+        for write in self._list_shard_writes(shard):
+            if write.tile not in self._replies and (write.is_answered or write.target != leader):
+                write.is_answered, write.deadline_s, write.first_request = True, deadline_s, None
 
     def _handle_unavailable(self, now: float, source: int, message: Unavailable) -> None:
         write = self._find_read(message.request_id)

@@ -5,6 +5,10 @@ times its age pays for its bytes, at the `congestion_price`. Smaller gains, and 
 the scout has left behind, wait longer: other scouts often map them meanwhile. No evidence is sent
 toward a shard whose members are all in flight, and evidence from transit waits until the
 scouts of its floor have had their turn. Every tile that stays buffered is written eventually.
+
+Old evidence has paid any price, so all of it is due at once. On a large site, most of that only
+refines tiles that are mapped. Such writes are paced by their own duration, which leaves the radios
+to the tiles that the map lacks. See journal/nodes/decisions/return-from-an-outage.md.
 """
 
 import math
@@ -63,6 +67,14 @@ _COVERAGE_LIFETIME_S: Final = 20.0
 _REDUNDANT_WAIT_S: Final = 2.0
 _SENSOR_STOPPED_S: Final = 5.0
 _LOW_MEMORY_S: Final = 5.0
+_MIN_REFINEMENT_TILE_LOAD: Final = 32
+"""With fewer tiles per replica, all scouts can write their whole buffers at once."""
+_REFINEMENT_AGE_S: Final = 100.0
+"""Younger evidence is still ordered by its price."""
+_REFINEMENT_PAUSE_FACTORS: Final = (15.0, 4.0)
+"""Multiples of a batch's duration: while the map grows, and with a permit."""
+_LOW_MEMORY_PAUSE_FACTOR: Final = 2.0
+_MAX_REFINEMENT_PAUSE_S: Final = 90.0
 
 
 class WriteClass(Enum):
@@ -71,6 +83,8 @@ class WriteClass(Enum):
     FRESH = (TrafficClass.DELTA, 2, 32, 32)
     BACKLOG = (TrafficClass.BACKLOG, 2, 16, 16)
     REDUNDANT = (TrafficClass.BACKLOG, 0, 6, REDUNDANT_PRIORITY)
+    REFINEMENT = (TrafficClass.BACKLOG, 0, 16, REDUNDANT_PRIORITY)
+    """An overdue minor gain on a tile that is mapped."""
     APPEARANCE = (TrafficClass.BACKLOG, 1, 4, REDUNDANT_PRIORITY)
     """Bulk. It has waited for a permit, so it is not idle traffic, which one busy relay starves."""
     VERIFICATION = (TrafficClass.BACKLOG, 1, 8, REDUNDANT_PRIORITY)
@@ -134,6 +148,9 @@ class WriteSchedule:
             price = max(price, float(np.interp(load, _BUSY_TILE_COUNTS, _SITE_PRICES)))
         self._site_price = price * max(1.0, load / _FULL_TILE_COUNT)
         self._phase = context.node_id * math.tau % 1
+        self._paces_refinements = load >= _MIN_REFINEMENT_TILE_LOAD and not plan.send_redundant
+        self._refinement_start_s = self._refinement_end_s = 0.0
+        """Of the last batch of `WriteClass.REFINEMENT`."""
         self.low_memory_s = self.sensed_s = -math.inf
         """When samples last displaced most of the caches, and when the last frame came."""
 
@@ -157,17 +174,31 @@ class WriteSchedule:
             pending.is_final = pending.mean_seen_s <= seen_s
 
     def group_tiles(
-        self, pending_tiles: dict[int, PendingTile]
+        self, now: float, pending_tiles: dict[int, PendingTile]
     ) -> dict[tuple[int, WriteClass], list[Candidate]]:
         groups, tile_shards = defaultdict(list), self._context.placement.tile_shards
         for tile, pending in pending_tiles.items():
             write_class, gain_m2 = WriteClass.FRESH, self._forecast.predict_gain(tile, pending)
             if pending.is_backlog:
                 write_class = WriteClass.BACKLOG
+            elif self._is_refinement(now, tile, pending, gain_m2):
+                write_class = WriteClass.REFINEMENT
             elif pending.novelty_m2 < MIN_NOVELTY_M2 or self._is_mostly_redundant(pending, gain_m2):
                 write_class, gain_m2 = WriteClass.REDUNDANT, 0.0
             groups[tile_shards[tile], write_class].append(Candidate(tile, gain_m2, pending))
         return groups
+
+    def defers_refinements(self, now: float, active_count: int) -> bool:
+        """Call this at each tick, with the count of active writes in `WriteClass.REFINEMENT`."""
+        if active_count:
+            self._refinement_end_s = now
+        factor = _REFINEMENT_PAUSE_FACTORS[not self._is_map_growing()]
+        factor = _LOW_MEMORY_PAUSE_FACTOR if self.is_memory_low(now) else factor
+        pause_s = factor * (self._refinement_end_s - self._refinement_start_s)
+        return now <= self._refinement_end_s + min(pause_s, _MAX_REFINEMENT_PAUSE_S)
+
+    def record_refinement(self, now: float) -> None:
+        self._refinement_start_s = self._refinement_end_s = now
 
     def is_deployed(self, shard: int) -> bool:
         """Return whether a replica has landed at the shard's tiles, or none nearby is in flight."""
@@ -214,6 +245,13 @@ class WriteSchedule:
     def _has_landed_member(self, shard: int) -> bool:
         relays = map(self._context.mesh.get_relay, self._context.placement.members[shard])
         return any(relay and relay.is_landed for relay in relays)
+
+    def _is_refinement(self, now: float, tile: int, pending: PendingTile, gain_m2: float) -> bool:
+        if not self._paces_refinements or pending.is_contradicted or pending.replaces:
+            return False
+        is_minor = gain_m2 < self._minor_gain_m2 and self._forecast.is_mapped(tile)
+        is_overdue = now - pending.mean_seen_s > _REFINEMENT_AGE_S or not self._may_wait(now)
+        return is_overdue and (is_minor or pending.novelty_m2 < MIN_NOVELTY_M2)
 
     def _is_mostly_redundant(self, pending: PendingTile, gain_m2: float) -> bool:
         """With `send_redundant`, waiting for other scouts saves no write, and blocks the tile."""
