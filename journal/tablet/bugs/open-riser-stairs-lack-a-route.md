@@ -6,7 +6,7 @@
 With closed risers, all had a route.
 
 **Cause.** The route graphs of three refused flights lack a floor in scattered pixels and in whole rows across the flight. Nearly all
-are missing in `_find_surfaces` already, so the rules on barriers and steps do not remove them. Exact box maps of these stairs get a
+are missing in `find_surfaces` already, so the rules on barriers and steps do not remove them. Exact box maps of these stairs get a
 route, which points to the model's thin treads; the cause there is not isolated.
 
 **Why it is open.** Bridging each single pixel that has a tread's mapped front between a lower and a higher one was tried: 5 of 24 flights had a

@@ -66,7 +66,10 @@ def is_drop(
         for j in list_window(y, 1, cells.shape[1]):
             top = _find_top(crossings[i, j], floor - step, floor + step)
             if not math.isnan(top):
-                lowest_floor, neighbor_count = min(top, lowest_floor), neighbor_count + 1
+                lowest_floor = min(top, lowest_floor)
+            # A slab that was seen only from below surrounds a crack too.
+            underside = _find_surface(crossings[i, j], floor - step, floor, True)
+            neighbor_count += not (math.isnan(top) and math.isnan(underside))
     if has_bottom and neighbor_count < _MIN_CRACK_NEIGHBOR_COUNT:
         return True
     is_opening = free_layer + 1 <= floor and _has_unseen_gap(cells, crossings, x, y, floor)
@@ -135,9 +138,18 @@ def _has_surface(line: NDArray[np.uint8], first: int, stop: int) -> bool:
 @compile_inline_kernel
 def _find_top(line: NDArray[np.uint8], low: float, high: float) -> float:
     """Return the highest surface that faces up between `low` and `high`, or NaN."""
+    return _find_surface(line, low, high, False)
+
+
+@compile_inline_kernel
+def _find_surface(line: NDArray[np.uint8], low: float, high: float, is_underside: bool) -> float:
     for layer in range(min(int(high), len(line) - 1), max(int(low), 0) - 1, -1):
         height = layer + (line[layer, FLOOR] - 1) / CROSSING_STEPS
-        if line[layer, FLOOR] and not line[layer, IS_UNDERSIDE] and low <= height <= high:
+        if (
+            line[layer, FLOOR]
+            and line[layer, IS_UNDERSIDE] == is_underside
+            and low <= height <= high
+        ):
             return float(height)
     return math.nan
 

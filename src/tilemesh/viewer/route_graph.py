@@ -15,17 +15,15 @@ from tilemesh.kernels import compile_inline_kernel, compile_inner_kernel, compil
 from tilemesh.model.verification.layer import Verdict
 from tilemesh.protocol.geometry import CELL_FREE, CELL_OCCUPIED
 from tilemesh.viewer.drops import is_drop
+from tilemesh.viewer.route_surfaces import FLAT_TOLERANCE_M, MAX_STEP_M, find_surfaces
 from tilemesh.viewer.tile_geometry import PIXELS_PER_CELL
 from tilemesh.viewer.verification import find_verdict
 from tilemesh.viewer.volume import (
     MAX_CLIMB_M,
     MIN_LOW_BARRIER_M,
-    SLAB_CELLS,
     STEP_RADIUS_PIXELS,
     find_run_end,
-    probe_ceiling,
     probe_floor,
-    probe_obstacle,
 )
 
 MOVES: Final = (
@@ -46,13 +44,11 @@ PLUS_X, PLUS_Y, MINUS_X, MINUS_Y, PLUS_XY, _, MINUS_XY, _, UP, DOWN = range(len(
 NO_LINK: Final = -128
 _MOVE_OFFSETS: Final = np.array(MOVES)
 _MAX_SIZE: Final = 255
-_MAX_STEP_M: Final = 0.3
 _MAX_GRADE: Final = 0.6
 _GRADE_RUN_M: Final = 1.0
-"""Over any run up to this, a person rises by at most _MAX_STEP_M + _MAX_GRADE * run."""
+"""Over any run up to this, a person rises by at most MAX_STEP_M + _MAX_GRADE * run."""
 _SURFACE_TOLERANCE_M: Final = 0.75
 """Adjacent pixels whose heights differ by more are on different surfaces."""
-_FLAT_TOLERANCE_M: Final = 0.1
 _FILTER_PASS_COUNT: Final = 2
 _SIDE_HEIGHTS_M: Final = (0.55, 1.4)
 _EDGE_EXTENSION_M: Final = 1.0
@@ -79,6 +75,8 @@ class RouteGraph(NamedTuple):
     """Side of the largest square of linked nodes that each node anchors; 0 for other indices."""
     is_rough: NDArray[np.bool_]
     """Whether a node is on stairs, rubble or a steep slope."""
+    is_inferred: NDArray[np.bool_]
+    """Whether the map lacks a node's top, or the cell on it, so that plans do not show it."""
     spacing_m: float
     is_walking: bool
 
@@ -105,8 +103,7 @@ def build_graph(
     height_m -= 1e-4
     spacing_m = cell_m / (PIXELS_PER_CELL if is_walking else 1)
     if is_walking:
-        floors, ceilings, obstacles = _find_surfaces(cells, crossings, cell_m)
-        _bridge_cracks(cells, crossings, floors, ceilings, cell_m)
+        floors, ceilings, obstacles, is_inferred = find_surfaces(cells, crossings, cell_m)
         links, is_rough = _link_nodes(floors, True)
         rough_nodes = np.column_stack(np.unravel_index(np.flatnonzero(is_rough), floors.shape))
         for _ in range(_FILTER_PASS_COUNT):
@@ -119,9 +116,10 @@ def build_graph(
     else:
         floors, bottoms, ceilings = _find_free_cells(cells, cell_m, math.ceil(height_m / cell_m))
         links, is_rough = _link_nodes(floors, False)
+        is_inferred = np.zeros_like(is_rough)
     headrooms = _unlink_low_openings(bottoms, ceilings, links, height_m)
     sizes = measure_squares(headrooms >= height_m, links)
-    return RouteGraph(floors, headrooms, links, sizes, is_rough, spacing_m, is_walking)
+    return RouteGraph(floors, headrooms, links, sizes, is_rough, is_inferred, spacing_m, is_walking)
 
 
 @compile_kernel(nogil=True)
@@ -140,100 +138,6 @@ def _find_free_cells(cells: NDArray[np.uint8], cell_m: float, height: int) -> ND
 
 
 @compile_kernel(nogil=True)
-def _find_surfaces(
-    cells: NDArray[np.uint8], crossings: NDArray[np.uint8], cell_m: float
-) -> NDArray[np.float32]:
-    """Return the floor, the ceiling and the highest obstacle of each pixel's runs of free cells."""
-    run_count = 1
-    for x, y in np.ndindex(cells.shape[:2]):
-        count = int(cells[x, y, 0] == CELL_FREE)
-        for z in range(1, cells.shape[2]):
-            count += (cells[x, y, z] == CELL_FREE) & (cells[x, y, z - 1] != CELL_FREE)
-        run_count = max(run_count, count)
-    heights = np.full((3, *crossings.shape[:2], run_count), np.nan, np.float32)
-    for x, y in np.ndindex(crossings.shape[:2]):
-        column, line = cells[x, y], crossings[x, y]
-        layer, z = 0, 0
-        while layer < len(column):
-            end_layer = find_run_end(column, layer)
-            if end_layer > layer:
-                # Stairs that were seen only from below give a route, which scouts can verify.
-                floor, free_layer = probe_floor(column, line, layer, layer - 3, SLAB_CELLS)
-                ceiling = probe_ceiling(column, line, end_layer)
-                heights[1, x, y, z] = ceiling * cell_m
-                heights[2, x, y, z] = probe_obstacle(line, layer) * cell_m
-                if free_layer == layer and ceiling - floor >= 1:
-                    heights[0, x, y, z] = floor * cell_m
-                z += 1
-            layer = end_layer + 1
-    return heights
-
-
-@compile_kernel(nogil=True)
-def _bridge_cracks(
-    cells: NDArray[np.uint8],
-    crossings: NDArray[np.uint8],
-    floors: NDArray[np.float32],
-    ceilings: NDArray[np.float32],
-    cell_m: float,
-) -> None:
-    """Give a floor to each pixel of an occupied cell that its neighbours show to be solid.
-
-    The mesh is not watertight, so a probe line can pass between the patches of a floor. On stairs,
-    a camera below sees the risers and misses whole treads. Such a floor is only a candidate: like
-    any other, it is unverified without a verdict.
-    """
-    run_count, levels = floors.shape[2], np.empty((PLUS_XY, 2), np.float32)
-    for i, j, z in np.ndindex(max(floors.shape[0] - 4, 0), max(floors.shape[1] - 4, 0), run_count):
-        x, y = i + 2, j + 2
-        if not math.isnan(floors[x, y, z]) or math.isnan(ceilings[x, y, z]):
-            continue
-        highest_m = ceilings[x, y, z] - cell_m
-        for move in range(PLUS_XY):
-            for step in range(2):
-                dx, dy = _MOVE_OFFSETS[move, 0] * (step + 1), _MOVE_OFFSETS[move, 1] * (step + 1)
-                levels[move, step] = _find_last_floor(floors[x + dx, y + dy], highest_m)
-        floor = _interpolate_floor(levels)
-        if not math.isnan(floor):
-            layer = int(floor / cell_m)
-            top_m = (find_run_end(cells[x, y], layer + 1) + 1) * cell_m
-            is_solid = cells[x, y, layer] == CELL_OCCUPIED and top_m >= ceilings[x, y, z]
-            if is_solid and not is_drop(cells, crossings, x, y, floor / cell_m, cell_m):
-                floors[x, y, z] = floor
-
-
-@compile_inline_kernel
-def _find_last_floor(floors: NDArray[np.float32], highest_m: float) -> float:
-    last = math.nan
-    for z in range(len(floors)):
-        last = floors[z] if floors[z] <= highest_m else last
-    return last
-
-
-@compile_inner_kernel
-def _interpolate_floor(levels: NDArray[np.float32]) -> float:
-    """Return the floor amid four neighbours in one plane or within a flight of stairs, or NaN.
-
-    `levels` has the floors at one and two pixels along each axial move. The slit between two
-    flights does not qualify, since each flight is level across it.
-    """
-    x_mean = (levels[PLUS_X, 0] + levels[MINUS_X, 0]) / 2
-    y_mean = (levels[PLUS_Y, 0] + levels[MINUS_Y, 0]) / 2
-    rises_m = (
-        abs(levels[PLUS_X, 0] - levels[MINUS_X, 0]),
-        abs(levels[PLUS_Y, 0] - levels[MINUS_Y, 0]),
-    )
-    if abs(x_mean - y_mean) <= _MAX_STEP_M / 2 and max(rises_m) <= 1.5 * _MAX_STEP_M:
-        return 0.5 * float(x_mean + y_mean)
-    for move in range(PLUS_XY):
-        low, high = levels[move ^ 2, 0], levels[move, 0]
-        outer_rise_m = levels[move, 1] - high + low - levels[move ^ 2, 1]
-        if _FLAT_TOLERANCE_M < high - low <= 1.5 * _MAX_STEP_M and outer_rise_m > _FLAT_TOLERANCE_M:
-            return 0.5 * float(low + high)
-    return math.nan
-
-
-@compile_kernel(nogil=True)
 def _link_nodes(
     floors: NDArray[np.float32], is_walking: bool
 ) -> tuple[NDArray[np.int8], NDArray[np.bool_]]:
@@ -249,14 +153,14 @@ def _link_nodes(
             i, j = x + _MOVE_OFFSETS[move, 0], y + _MOVE_OFFSETS[move, 1]
             if not (0 <= i < column_count and 0 <= j < row_count):
                 continue
-            if abs(floors[i, j, z] - floor) <= _FLAT_TOLERANCE_M:
+            if abs(floors[i, j, z] - floor) <= FLAT_TOLERANCE_M:
                 links[x, y, z, move] = 0
             elif is_walking:
                 for k in range(layer_count):
                     rise = abs(floors[i, j, k] - floor)
                     if rise <= _SURFACE_TOLERANCE_M:
                         links[x, y, z, move] = k - z
-                        is_rough[x, y, z] |= rise > _FLAT_TOLERANCE_M
+                        is_rough[x, y, z] |= rise > FLAT_TOLERANCE_M
         if not is_walking and z > 0 and not math.isnan(floors[x, y, z - 1]):
             links[x, y, z, DOWN], links[x, y, z - 1, UP] = -1, 1
     return links, is_rough
@@ -322,7 +226,7 @@ def _remove_obstructed_floors(
         for move in range(UP):
             dx, dy, dz = _MOVE_OFFSETS[move, 0], _MOVE_OFFSETS[move, 1], links[x, y, z, move]
             if dz != NO_LINK:
-                adjacent_count += obstacles[x + dx, y + dy, z + dz] > top - _FLAT_TOLERANCE_M
+                adjacent_count += obstacles[x + dx, y + dy, z + dz] > top - FLAT_TOLERANCE_M
         low, high = _measure_ground(original, links, x, y, z, 1)
         far_low, far_high = _measure_ground(grounds, links, x, y, z, STEP_RADIUS_PIXELS)
         if far_high - far_low < MAX_CLIMB_M:  # At most one step is near, and so no stairs.
@@ -379,8 +283,8 @@ def _remove_rounded_edges(
         floor = original[x, y, z]
         low, high = _measure_ground(original, links, x, y, z, 1)
         far_low, far_high = _measure_ground(original, links, x, y, z, STEP_RADIUS_PIXELS)
-        is_between = min(floor - low, high - floor) > _FLAT_TOLERANCE_M
-        if is_between and high - low > max(_MAX_EDGE_M, far_high - far_low - _FLAT_TOLERANCE_M):
+        is_between = min(floor - low, high - floor) > FLAT_TOLERANCE_M
+        if is_between and high - low > max(_MAX_EDGE_M, far_high - far_low - FLAT_TOLERANCE_M):
             floors[x, y, z] = np.nan
 
 
@@ -401,7 +305,7 @@ def _unlink_steep_runs(
                 continue
             run_m = step_m = math.hypot(dx, dy) * spacing_m
             for index in range(max(round(_GRADE_RUN_M / step_m), 1)):
-                if abs(floors[last] - floors[first]) > _MAX_STEP_M + _MAX_GRADE * run_m:
+                if abs(floors[last] - floors[first]) > MAX_STEP_M + _MAX_GRADE * run_m:
                     links[x, y, z, move] = NO_LINK
                 # The run grows at alternate ends, in the same order for the opposite move.
                 is_forward = index % 2 == move // 2 % 2

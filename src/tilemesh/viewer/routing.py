@@ -58,6 +58,7 @@ _LEDGE_PENALTY: Final = 100
 _MARGIN_PENALTY: Final = 30
 _SQUEEZE_PENALTY: Final = 20
 _ROUGH_PENALTY: Final = 6
+_INFERRED_PENALTY: Final = 4
 _UNVERIFIED_PENALTY: Final = 2
 """The detour, in moves, that avoids one move by a hazard, a drop or a wall, or on such ground."""
 _MAX_EDGE_WEIGHT: Final = 16
@@ -250,6 +251,8 @@ class RoutePlanner:
         self._penalties[is_squeeze.ravel()] = _SQUEEZE_PENALTY
         self._penalties[self._is_ledge] += _MARGIN_PENALTY
         self._penalties[is_at_edge] = _MARGIN_PENALTY + _LEDGE_PENALTY
+        is_inferred = measure_squares(is_node & ~graph.is_inferred, graph.links).ravel() < side
+        self._penalties[is_inferred] += _INFERRED_PENALTY
         weights = weigh_edge_extensions(graph, side).ravel()
         self._penalties += np.minimum(weights, _MAX_EDGE_WEIGHT) * 3 * _LEDGE_PENALTY
 

@@ -33,7 +33,7 @@ def test_target_on_true_floor_beside_a_hole_has_a_route():
     assert building.find_route(PERSON, 1, 6.2, 3).reason is None
 
 
-@expect_failure("a stretcher's way closes where the map lacks a part of a tread")
+@expect_failure("a gap in a tread with mapped ground under it counts as a hole")
 def test_stretcher_passes_stairs_of_which_a_patch_is_unseen():
     building = BoxMap(openings=[(2, 10.5, 9.5, 12)])
     building.add_stairs(2, 10.5, 12)
