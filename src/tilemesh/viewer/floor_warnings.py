@@ -126,9 +126,12 @@ def list_floor_warnings(
         warnings.append(f"Stale or unavailable tiles: {stale_count} of {len(states)}.")
     if not progress.is_complete:
         spaces = progress.unseen_spaces
+        cause = f"Floor or ceiling without mapped surface: {progress.unmapped_area_m2:,.1f} m²."
+        if spaces:
+            cause = f"Unseen spaces: {len(spaces)}, the largest of {spaces[0].volume_m3:,.1f} m³."
         warnings.append(
             f"Incomplete: {int(100 * progress.explored_share)}% of the search box is explored. "
-            f"Unseen spaces: {len(spaces)}, the largest of {spaces[0].volume_m3:,.1f} m³."
+            + cause
         )
     if progress.openings:
         warnings.append(f"Unexplored openings: {len(progress.openings)}.")

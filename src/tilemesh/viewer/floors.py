@@ -13,6 +13,8 @@ from tilemesh.nodes.tablet.store import MapLayout
 from tilemesh.protocol.geometry import TileGrid, Vector
 
 _LEVEL_TOLERANCE_M: Final = 0.3
+_MAX_MARKER_DEPTH_M: Final = 1.8
+"""A floor's plan shows stairs and sunken decks this far below its level. Also in `grid.js`."""
 
 
 @dataclass(frozen=True)
@@ -51,6 +53,18 @@ def find_floor_index(layout: MapLayout, z: float) -> int:
 def find_surface_floor_index(layout: MapLayout, z: float) -> int:
     """For a point on mapped floor, which may lie just under its level, or have sagged."""
     return find_floor_index(layout, z + _LEVEL_TOLERANCE_M)
+
+
+def check_marker_height(layout: MapLayout, floor: int, z_m: float) -> None:
+    """Raise `ValueError` unless a marker at `z_m` can be on `floor`."""
+    lowest, highest = (
+        find_floor_index(layout, z_m + depth_m) for depth_m in (0, _MAX_MARKER_DEPTH_M)
+    )
+    if not lowest <= floor <= highest:
+        raise ValueError(
+            f"z = {z_m:g} m is on floor {lowest}, not on floor {floor}, "
+            f"whose level is {layout.floor_levels_m[floor]:g} m"
+        )
 
 
 def find_tile_range(grid: TileGrid, axis: int, low_m: float, high_m: float) -> range:

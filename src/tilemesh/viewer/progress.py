@@ -35,10 +35,12 @@ class Progress:
     unexplored_area_m2: float
     """Of the columns of cells that hold part of an unseen space."""
     unseen_spaces: list[UnseenSpace]
+    unmapped_area_m2: float
+    """Of the floors and ceilings of seen space whose cells are occupied, but lack that side."""
 
     @property
     def is_complete(self) -> bool:
-        return not self.unseen_spaces
+        return not (self.unseen_spaces or self.unmapped_area_m2)
 
     @property
     def openings(self) -> list[Opening]:
@@ -57,30 +59,35 @@ def measure_progress(
     floor_cells = cells[:, :, layers]
     labels = label_unseen_spaces(floor_cells, grid.cell_m)
     origin = grid.origin[0], grid.origin[1], grid.origin[2] + layers.start * grid.cell_m
+    first = max(layers.start - 1, 0)
+    window, own_layers = (
+        cells[:, :, first : layers.stop + 1],
+        slice(layers.start - first, layers.stop - first),
+    )
+    is_unmapped = _mark_unmapped_ends(window, volume.crossings[:, :, first:])
+    unmapped_count = np.count_nonzero((is_unmapped & (window == CELL_FREE))[:, :, own_layers])
     return Progress(
-        _measure_explored_share(cells, volume.crossings, layers),
+        _measure_explored_share(window, is_unmapped, own_layers),
         float(np.count_nonzero(labels.any(axis=2)) * grid.cell_m**2),
         list_unseen_spaces(floor_cells, labels, origin, grid.cell_m),
+        float(unmapped_count * grid.cell_m**2),
     )
 
 
-def _measure_explored_share(cells: Cells, crossings: NDArray[np.uint8], layers: slice) -> float:
+def _measure_explored_share(window: Cells, is_unmapped: NDArray[np.bool_], layers: slice) -> float:
     """Return the share of the cells in `layers` that are occupied, or free between two surfaces.
 
     Rays cross a room before they hit its floor, ceiling and walls. So a vertical run of free cells
     is not explored while it touches an unknown cell, or lacks its floor or its ceiling. A run up to
     the sky is open air, and counts neither way: the outdoors would hide an unexplored building.
     """
-    first = max(layers.start - 1, 0)
-    window = cells[:, :, first : layers.stop + 1]
     is_unknown, is_free = window == CELL_UNKNOWN, window == CELL_FREE
-    is_doubtful = ndimage.maximum_filter(is_unknown, (3, 3, 1))
-    is_doubtful |= _mark_unmapped_ends(window, crossings[:, :, first:])
+    is_doubtful = ndimage.maximum_filter(is_unknown, (3, 3, 1)) | is_unmapped
     is_unexplored = ndimage.binary_propagation(
         is_unknown | (is_doubtful & is_free), np.ones((1, 1, 3), bool), is_unknown | is_free
     )
     is_open_air = np.logical_and.accumulate(is_free[:, :, ::-1], axis=2)[:, :, ::-1]
-    own_layers = np.s_[:, :, layers.start - first : layers.stop - first]
+    own_layers = np.s_[:, :, layers]
     unexplored_count = np.count_nonzero(is_unexplored[own_layers])
     total_count = np.count_nonzero((is_unexplored | ~is_open_air)[own_layers])
     return 1 - int(unexplored_count) / max(int(total_count), 1)

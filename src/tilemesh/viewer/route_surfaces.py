@@ -164,7 +164,7 @@ def _bridge_cracks(
 def _read_profiles(
     floors: NDArray[np.float32], x: int, y: int, floor_m: float, levels: NDArray[np.float32]
 ) -> None:
-    """Fill `levels`, by direction and pixel from (x, y), with the surface that is near `floor_m`."""
+    """Fill `levels`, by direction and pixel from (x, y), with the surface near `floor_m`."""
     for direction in range(len(_DIRECTIONS)):
         i, j, last_m = x, y, floor_m
         for step in range(_PROFILE_PIXELS):

@@ -39,3 +39,17 @@ def test_successor_with_much_new_surface_has_the_time_of_the_leader(times):
     times.transfer_times(0, create_view(40), create_view(60), digest=2)
     times.record_observation(1000, 0, [20], digest=2)
     assert times.compute_observation_times()[0, 0] == 20
+
+
+def test_floor_from_which_a_successor_removes_debris_has_the_time_of_the_leader(times):
+    earlier = create_view(40)
+    earlier.cells[0, :2, 1] = CELL_OCCUPIED
+    times.transfer_times(0, earlier, create_view(40), digest=2)
+    times.record_observation(1000, 0, [20], digest=2)
+    assert times.list_older_floor() == [(0, 0, StoreyTimes(500, ((20, 0b11),)))]
+
+
+def test_successor_that_lacks_much_surface_has_the_time_of_the_leader(times):
+    times.transfer_times(0, create_view(60), create_view(40), digest=2)
+    times.record_observation(1000, 0, [20], digest=2)
+    assert times.compute_observation_times()[0, 0] == 20

@@ -246,3 +246,11 @@ def test_task_of_a_scout_without_frames_passes_to_one_that_observes(start_swarm)
             arrival_s = swarm.now
     assert arrival_s is not None
     assert swarm.now < min(deadline_s, arrival_s + 20)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="85% of the surface dates a tile")
+def test_time_of_a_tile_holds_for_a_wall_that_was_not_seen_again():
+    cells, cell_times = create_cells(0, 5), np.full(TILE_CELLS, 50, np.uint32)
+    cells[0, :2], cell_times[:2, :2, 3:] = CELL_OCCUPIED, 10
+    blocks = TileBlocks(GRID, (0, 3))
+    assert blocks.compute_observation_times(0, cells, cell_times, NO_TIMES) == (10,)

@@ -192,3 +192,11 @@ def test_parapet_over_a_door_is_blocked():
     box_map.add_box((4, 0, 2.1), (4.5, 12, 4.2))
     box_map.volume.crossings[16:18, :, 5:, FLOOR] = 0  # The probe lines miss its narrow top.
     assert box_map.get_space(1, 4.1, 6) == Space.BLOCKED
+
+
+@pytest.mark.parametrize("layers", [0, slice(5, 7)], ids=["floor", "ceiling"])
+def test_gap_in_the_surface_of_occupied_cells_leaves_a_floor_incomplete(layers):
+    box_map = BoxMap()
+    box_map.volume.crossings[20:24, 20:24, layers] = 0
+    progress = box_map.measure_progress(0)
+    assert (progress.is_complete, progress.unmapped_area_m2) == (False, 1)

@@ -3,12 +3,14 @@
 import copy
 import shutil
 import time
+from dataclasses import replace
 from types import SimpleNamespace
 
+import httpx
 import pytest
 from playwright.sync_api import expect
 
-from testbed.browser import LANDSCAPE, PHONE_PORTRAIT, wait_until
+from testbed.browser import LANDSCAPE, PHONE_PORTRAIT, is_serving, wait_until
 from testbed.findings import THERMAL_OVERRIDES
 from testbed.nodes.swarm import build_small_world
 from testbed.viewer.clients import create_client
@@ -352,3 +354,47 @@ def test_pending_coordinates_do_not_replace_later_ones_of_the_same_time(node, op
 def test_damaged_receipt_is_refused(run_directory, receipt):
     answer = create_client(run_directory).post("/api/receipts", json={"receipt": receipt})
     assert answer.status_code == 400
+
+
+def test_receipt_restores_a_pending_reset_of_the_coordinates(node):
+    node.store.write_georeference(1, site := Georeference(41.3, 28.9784, None, 0))
+    earlier_writes = list(node.store.read_writes().values())
+    with httpx.Client(base_url=node.url, params={"timeout_s": 0}, trust_env=False) as client:
+        wait_until(lambda: is_serving(node.url))
+        receipt = client.delete("api/site").headers["Tilemesh-Receipt"]
+        node.wipe_annotations()
+        node.store.merge_writes(earlier_writes)
+        assert node.store.read_georeferences() == [site]
+        client.post("api/receipts", json={"receipt": receipt})
+    assert node.store.read_georeferences() == [None]
+
+
+def mark_own_region(open_page, node):
+    tablet = open_tool(open_page, node, "Priority")
+    for position in ((1, 1, 0), (19, 15, 0)):
+        tablet.tap_position(position)
+    tablet.wait_for_state("state.ownRegion && state.status.priority_region")
+    return tablet, node.store.read_priority_region()
+
+
+@pytest.mark.parametrize("button", ["Undo", "Clear priority"])
+def test_undo_and_clear_ask_before_they_remove_an_unseen_region(node, open_page, button):
+    tablet, own = mark_own_region(open_page, node)
+    override_status(tablet)
+    node.store.write_priority_region(expected := replace(own, t=own.t + 1))
+    questions = answer_dialogs(tablet, False, True)
+    tablet.page.get_by_role("button", name=button).press("Enter")
+    wait_until(lambda: tablet.read_state("true") and questions)
+    assert node.store.read_priority_region() == expected
+    tablet.page.get_by_role("button", name=button).press("Enter")
+    wait_until(lambda: tablet.read_state("true") and not node.store.read_priority_region())
+    assert len(questions) == 2
+
+
+def test_notice_of_a_lost_region_ends_once_it_is_restored(node, open_page):
+    tablet, _ = mark_own_region(open_page, node)
+    writes = list(node.store.read_writes().values())
+    node.wipe_annotations()
+    expect(tablet.page.locator("#notices")).to_contain_text("is no longer in force")
+    node.store.restore_writes(writes)
+    expect(tablet.page.locator("#notices")).not_to_contain_text("is no longer in force")

@@ -76,3 +76,15 @@ def test_page_tells_an_unverified_scout_from_a_lost_one(open_page, live_url):
     expect(panel).to_contain_text(f"Position lost, not mapping: 1{lost['name']}")
     expect(panel).to_contain_text(f"Position unverified, not mapping yet: 1{unverified['name']}")
     tablet.page.unroute_all(behavior="wait")
+
+
+def test_plan_and_route_are_requested_again_once_an_error_radius_grows(open_page, live_url):
+    tablet = open_page(live_url)
+    status = override_status(tablet)
+    tablet.press_button("Route")
+    tablet.tap_position((10, 4, 0))
+    tablet.wait_for_state("state.route?.points && state.plan")
+    page = tablet.page
+    with page.expect_request("**/api/floors/0/plan*"), page.expect_request("**/api/route*"):
+        status["tile_uncertainties_m"][0] = 0.6
+    page.unroute_all(behavior="ignoreErrors")

@@ -5,16 +5,9 @@ from dataclasses import replace
 
 import pytest
 
-from testbed.viewer.clients import MARKER, create_client
 from tilemesh.viewer.archive import find_tablet_directory
 from tilemesh.viewer.floor_plan import list_source_tiles
 from tilemesh.viewer.tablet_map import TabletMap
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the height ignores the floor")
-def test_marker_whose_height_is_on_another_floor_is_refused(run_directory):
-    response = create_client(run_directory).post("/api/markers", json=MARKER | {"floor": 1})
-    assert response.status_code == 400
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a plan is computed whole")

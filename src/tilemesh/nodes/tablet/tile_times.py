@@ -24,7 +24,7 @@ _EVIDENCE_ROW: Final = MAX_STOREY_COUNT
 _OLDER_ROW: Final = _EVIDENCE_ROW + 1
 """From here on, each storey has a row for each number of its `older_sets`."""
 _ROW_COUNT: Final = _OLDER_ROW + MAX_STOREY_COUNT * (STOREY_NUMBER_COUNT - 1)
-_MAX_ADDED_FRACTION: Final = 0.15
+_MAX_CHANGED_FRACTION: Final = 0.15
 """Of a tile's surface. A storey's time need not hold for that much; see `tile_blocks`."""
 _MAX_CLOCK_SKEW_S: Final = 2.0
 """An observation time that is further in the future is from a wrong clock, and is ignored."""
@@ -95,19 +95,20 @@ class TileTimes:
         return self._digests.get(tile) == digest and bool(is_earlier.any())
 
     def transfer_times(self, tile: int, earlier: TileView, view: TileView, digest: int) -> None:
-        """Let the times of `earlier` hold for its successor, if that adds little surface.
+        """Let the times of `earlier` hold for its successor, if that changes little surface.
 
-        What it adds may come from a restored delta of any age, so that floor has no time yet.
+        What it adds or removes may come from a restored delta of any age, or from the loss of a
+        newer one, so that floor has no time yet.
         """
         is_surface = view.cells == CELL_OCCUPIED
-        is_added = is_surface & (earlier.cells != CELL_OCCUPIED)
-        if is_added.sum() > _MAX_ADDED_FRACTION * is_surface.sum():
+        is_changed = is_surface != (earlier.cells == CELL_OCCUPIED)
+        if is_changed.sum() > _MAX_CHANGED_FRACTION * is_surface.sum():
             return
         self._digests[tile] = digest
         for storey in range(MAX_STOREY_COUNT):
             stored = self._get_storey(tile, storey)
             square_times = compute_square_times(stored)
-            square_times[is_added.any(axis=2).ravel()] = UNKNOWN_TIME
+            square_times[is_changed.any(axis=2).ravel()] = UNKNOWN_TIME
             self._set_storey(tile, storey, split_square_times(stored.observed_at, square_times))
 
     def _get_storey(self, tile: int, storey: int) -> StoreyTimes:

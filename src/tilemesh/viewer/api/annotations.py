@@ -25,7 +25,7 @@ from tilemesh.viewer.api.dependencies import (
 )
 from tilemesh.viewer.api.region_guard import RegionGuardDependency
 from tilemesh.viewer.archive import Snapshot
-from tilemesh.viewer.floors import find_floor_index, list_region_tiles
+from tilemesh.viewer.floors import check_marker_height, find_floor_index, list_region_tiles
 from tilemesh.viewer.markers import Marker, MarkerKind
 from tilemesh.viewer.tablet_map import TabletMap
 
@@ -207,6 +207,7 @@ async def add_marker(
     """
     floor = tablet_map.get_floor(marker.floor).index
     tablet_map.check_position(*marker.position)
+    check_marker_height(tablet_map.layout, floor, marker.position[2])
     if marker.number and not idempotency_key:
         raise ValueError("number applies only to a repetition, which needs its Idempotency-Key")
     stored = await run_in_threadpool(
@@ -235,6 +236,18 @@ async def add_marker(
     return stored
 
 
+def _check_move(
+    tablet_map: TabletMap, marker_id: int, floor: int | None, position: _Position
+) -> None:
+    """A marker whose stored height is on another floor can be edited where it is."""
+    entry = tablet_map.annotations.read_entry(marker_id)
+    versions = entry.marker.list_versions() if entry and entry.marker else []
+    if versions:
+        floor = versions[0].floor if floor is None else floor
+        if all((version.floor, version.position) != (floor, position) for version in versions):
+            check_marker_height(tablet_map.layout, floor, position[2])
+
+
 @router.put("/markers/{marker_id}", status_code=204, responses=_CONFLICT_RESPONSES)
 async def update_marker(
     tablet_map: MapDependency,
@@ -249,6 +262,8 @@ async def update_marker(
         tablet_map.get_floor(update.floor)
         if not update.position:
             raise ValueError(f"a move to floor {update.floor} requires a position")
+    if update.position:
+        await run_in_threadpool(_check_move, tablet_map, marker_id, update.floor, update.position)
     fields = update.model_dump(exclude_none=True, exclude_unset=bool(update.position))
     fields["author"] = get_author(tablet_map, update.author)
     writes = await run_in_threadpool(tablet_map.annotations.update_marker, marker_id, **fields)
@@ -340,12 +355,18 @@ async def request_verification(
     return stored
 
 
-@router.delete("/priority-region", status_code=204, responses=PENDING_RESPONSES)
+@router.delete(
+    "/priority-region",
+    status_code=204,
+    responses=PENDING_RESPONSES | {409: {"description": "See `replaced_s`"}},
+)
 async def clear_priority_region(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     confirmation: ConfirmationDependency,
+    guard: RegionGuardDependency,
 ) -> None:
     """Return to the feed's normal order."""
+    await run_in_threadpool(guard.check_tiles, ())
     write = await run_in_threadpool(tablet_map.annotations.write_priority_region, None, snapshot.t)
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))

@@ -46,7 +46,7 @@ class FloorProgress(ApiModel):
     """Of the floor's volume in the search box, from 0 to 1. Seen open air counts neither way."""
     unexplored_area_m2: float
     is_complete: bool
-    """The floor has no unseen space. This says nothing about its strength."""
+    """The floor has no unseen space and no gap in its surface. That says nothing of strength."""
     unseen_spaces: list[UnseenSpace]
     """Largest first."""
     openings: list[UnexploredOpening]

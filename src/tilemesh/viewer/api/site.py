@@ -114,9 +114,11 @@ async def reset_site(
     tablet_map: MapDependency,
     snapshot: UnverifiedSnapshotDependency,
     confirmation: ConfirmationDependency,
+    response: Response,
 ) -> None:
     """Return to the plan's origin and heading, if it has any."""
     write = await run_in_threadpool(tablet_map.annotations.write_georeference, snapshot.t, None)
+    add_receipt(response, tablet_map, [write])
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
 
 

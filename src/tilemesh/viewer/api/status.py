@@ -118,6 +118,8 @@ class Status(ApiModel):
     """Lists named `tile_*` are indexed by tile id."""
 
     mission_id: str
+    incident_id: str
+    """Unlike `mission_id`, it is the same for the live page and for `tilemesh view`."""
     t: float
     """Mission time in seconds."""
     is_receiving: bool
@@ -262,6 +264,7 @@ def get_status(
     older_floor = times.list_older_floor()
     return Status(
         mission_id=tablet_map.mission_id,
+        incident_id=tablet_map.layout.mission_id or tablet_map.mission_id,
         t=snapshot.t,
         is_receiving=clock is not None and clock.is_running(),
         storage_failure=clock.storage_failure if clock else None,

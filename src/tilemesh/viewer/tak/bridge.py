@@ -31,7 +31,7 @@ class _Site(msgspec.Struct):
 
 
 class _Status(msgspec.Struct):
-    mission_id: str
+    incident_id: str
     has_ended: bool
     drones: list[events.Drone]
 
@@ -52,7 +52,7 @@ class TabletReader:
         markers, is_partial = self._fetch("markers", list[Marker])
         deleted = self._fetch("deleted-markers", list[DeletedMarker])[0]
         findings, lacks_findings = self._fetch("findings", list[events.Finding])
-        prefix, drones = f"tilemesh-{status.mission_id}", [] if status.has_ended else status.drones
+        prefix, drones = f"tilemesh-{status.incident_id}", [] if status.has_ended else status.drones
         marker_items = events.iterate_marker_items(prefix, site, markers, deleted)
         finding_items = events.iterate_finding_items(prefix, site, findings)
         drone_items = events.iterate_drone_items(prefix, site, drones)

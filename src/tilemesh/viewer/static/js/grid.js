@@ -6,6 +6,8 @@ export const TileState = { RECEIVED: 0, STALE: 1, UNAVAILABLE: 2, UNMAPPED: 3, W
 
 /** A mapped floor surface may lie this far below its nominal level. */
 export const LEVEL_TOLERANCE_M = 0.3;
+/** As in `floors.py`. */
+const MAX_MARKER_DEPTH_M = 1.8;
 
 export function getGridSize() {
   return state.layout.tile_shape.map((count, axis) => count * state.layout.tile_size_m[axis]);
@@ -48,6 +50,14 @@ export function listTilesBetween(bottomM, topM) {
 export function findFloor(z) {
   const isBelow = (floor) => floor.level_m <= z + LEVEL_TOLERANCE_M;
   return Math.max(0, state.layout.floors.findLastIndex(isBelow));
+}
+
+/** Returns `floor` if the tablet accepts a marker there at the height `z`, or else the floor of `z`. */
+export function findMarkerFloor(floor, z) {
+  const { floors } = state.layout;
+  const isOnFloor =
+    z + MAX_MARKER_DEPTH_M >= floors[floor].level_m && z < (floors[floor + 1]?.level_m ?? Infinity);
+  return isOnFloor ? floor : findFloor(z);
 }
 
 /** Returns the ascending numbers of the floors that hold any of `tiles`. */

@@ -47,10 +47,13 @@ export const refreshStatus = createTask(async () => {
   });
 });
 
-/** Returns a string that changes when the content of any of `tiles` (default: all) does. */
+/**
+ * Returns a string that changes when the content of any of `tiles` (default: all) does, or its error
+ * radius, which shrinks the verified floor.
+ */
 export function getContentKey(tiles, status = state.status) {
-  const sequences = status.tile_sequences;
-  return String(tiles ? tiles.map((tile) => sequences[tile]) : sequences);
+  const { tile_sequences: sequences, tile_uncertainties_m: radiiM } = status;
+  return String((tiles ?? [...sequences.keys()]).map((tile) => [sequences[tile], radiiM[tile]]));
 }
 
 /** Like `getContentKey`, for answers that also depend on the fallen parts of decks. */

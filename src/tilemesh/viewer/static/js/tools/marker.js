@@ -24,6 +24,7 @@ import {
   watchOtherTabs,
 } from "../drafts.js";
 import { formatClock, formatCount } from "../format.js";
+import { findMarkerFloor } from "../grid.js";
 import {
   formatLabel,
   formatNumber,
@@ -141,12 +142,13 @@ export class MarkerTool {
    * A tap on a marker opens it. Any other positions a new marker until it has a note, and then
    * saves it and starts the next.
    */
-  handlePick({ floor, position }) {
+  handlePick({ floor: shownFloor, position }) {
+    const floor = findMarkerFloor(shownFloor, position[2]);
     const draft = this.#openedDraft;
     if (draft && isDoubleTap()) return;
     const isUnsent = draft && !draft.base && !draft.attempts.length;
     const isMoved = draft?.base && String(draft.position) !== String(draft.base.position);
-    const marker = findTappedMarker({ floor, position });
+    const marker = findTappedMarker({ floor: shownFloor, position });
     const isBlank = isUnsent && !draft.text;
     if (draft && (this.#isMoving || isMoved || !draft.position || (isBlank && !marker))) {
       this.#changeDraft(draft, { floor, position, problem: null });

@@ -21,10 +21,10 @@ const FULL_QUALITY = 2;
 const MIN_DIAGONAL_TILES = 0.5;
 
 /** Returns whether the region was stored, or cleared if it is null. */
-async function changeRegion(region) {
+async function changeRegion(region, clearedS) {
   let isWritten = false;
   await runAction("The priority area was not changed", async () => {
-    isWritten = await writeRegion(region);
+    isWritten = await writeRegion(region, clearedS);
   });
   refreshStatus();
   return isWritten;
@@ -102,7 +102,7 @@ export function createPriorityTool() {
   const [hint, summary] = [createHint(""), createStack()];
   const replaceRegion = async (region) => {
     const previous = state.status.priority_region;
-    if (!(await changeRegion(region))) return;
+    if (!(await changeRegion(region, previous?.t))) return;
     undoButton.hidden = false;
     undoButton.onclick = async () => {
       undoButton.hidden = await changeRegion(previous);
