@@ -147,7 +147,8 @@ def _bridge_cracks(
     for x, y, z in np.ndindex(floors.shape):
         if not math.isnan(floors[x, y, z]) or math.isnan(bottoms[x, y, z]):
             continue
-        bottom_m, layer = float(bottoms[x, y, z]), round(bottoms[x, y, z] / cell_m)
+        bottom_m = float(bottoms[x, y, z])
+        layer = round(bottom_m / cell_m)
         if layer == 0 or cells[x, y, layer - 1] != CELL_OCCUPIED:
             continue
         _read_profiles(original, x, y, bottom_m - cell_m / 2, levels)
