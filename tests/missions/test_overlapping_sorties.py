@@ -83,6 +83,18 @@ def test_two_sorties_write_to_the_same_log_at_once(directory):
     assert third.sortie.first_epoch in epochs[2]
 
 
+def test_joined_scouts_save_what_they_saw_while_no_log_was_open(directory):
+    _, _, plan = directory.read_plan().list_sorties()
+    names, start_s = plan.list_names(plan.scout_ids), plan.sortie.start_s
+    acknowledged_ids = {record["delta"] for record in list_acknowledgements(directory, plan)}
+    submits = [r for n in names for r in directory.read_history(n) if r["event"] == "submit"]
+    retained = [r for r in submits if (r["first_seen_s"] or start_s) < start_s < r["t"]]
+    assert {record["delta"] for record in retained} & acknowledged_ids
+    for name in names:
+        assert directory.read_final_telemetry(name)[0].status["samples"]["buffered"] == 0
+    assert not list(directory.path.glob("nodes/*/handover*"))
+
+
 def test_the_page_learns_of_a_sortie_at_its_launch(directory):
     client, plans = create_client(directory.path), directory.read_plan().list_sorties()
     for at_s, count in (10, 1), (60, 2), (130, 3), (250, 3):

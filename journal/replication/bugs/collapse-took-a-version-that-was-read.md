@@ -28,6 +28,10 @@ Scouts then buffer as in a dropout, and shed samples if their memory fills. Befo
 |---|---|---|---|---|
 | `field-demo`, seed 1 | 55, 60 | 42, 47 | 3, 30 | 17, 34 |
 | The same with one floor and no faults | 35, 35 | 28, 27 | 8, 11 | 14, 10 |
+| One floor, seed 2, the tablet out of range from 10 to 110 s; no sample was shed | 115, 125 | 26, 26 | 6, 94 | 119, 112 |
+| `field`, seed 5101 | 205, 185 | 157, 153 | 0, 0 | 56, 30 |
+
+Both `field` runs had the same coverage at 100 s, and differ by chance after that. So they show only that the cost is not large there.
 
 **What remains.** As for acknowledged deltas, the floors are those of the confirmation. Members that gather later are exposed until a tablet has their log, and `same_floor` has no protection.
 

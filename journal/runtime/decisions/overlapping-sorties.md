@@ -50,5 +50,5 @@ on either can detect it. So with several tablets the operator states the number,
 ## What remains
 
 - **The gap.** Its floor is the time to archive the last entries and load the replicas, about 25 s. That needs the earlier radios to fall silent on command, which a
-  partition defeats, or link addresses that differ between sorties. Untried: keeping a scout's samples and pose across its restart.
+  partition defeats, or link addresses that differ between sorties. Scouts now [keep their samples](../bugs/handover-dropped-samples.md) across the restart; keeping the pose is untried.
 - If the earlier swarm is destroyed, drones that have only joined it write nothing.

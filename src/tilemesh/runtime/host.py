@@ -8,9 +8,14 @@ import math
 import traceback
 from collections.abc import Callable
 
+import msgspec
+
 from tilemesh.nodes.mesh_node import SENSOR_PIXEL_BYTES
+from tilemesh.nodes.navigation.roles import ExploringScout
+from tilemesh.nodes.scout.handover import RetainedTile
 from tilemesh.runtime.disk import SqliteDisk
 from tilemesh.runtime.flight_log import LegPublisher, resume_drone
+from tilemesh.runtime.json_files import replace_file
 from tilemesh.runtime.mission import Mission
 from tilemesh.runtime.node_loop import NodeLoop
 from tilemesh.runtime.node_platform import NodePlatform
@@ -68,6 +73,7 @@ class NodeHost(NodeLoop):
         self._handle_device_change()
         try:
             self._create_node(now)
+            self._import_evidence(now)
         except Exception as error:
             self._stop(now, error)
 
@@ -99,10 +105,26 @@ class NodeHost(NodeLoop):
         """End this boot in order."""
         if self.violation is None:
             try:
+                self._export_evidence(now)
                 self.write_last_telemetry(now)
             except Exception as error:
                 self._stop(now, error)
         self.close(has_mission_ended)
+
+    def _export_evidence(self, now: float) -> None:
+        """The drone stays on through a handover, so a file stands for its memory until then."""
+        mission = self._mission
+        if mission.is_handed_over(self.node_id, now) and isinstance(self.node, ExploringScout):
+            (path := mission.get_handover_path(self.node_id)).parent.mkdir(exist_ok=True)
+            replace_file(path, msgspec.msgpack.encode(self.node.export_evidence()))
+
+    def _import_evidence(self, now: float) -> None:
+        path = self._mission.get_handover_path(self.node_id)
+        if path.exists() and isinstance(self.node, ExploringScout):
+            items = msgspec.msgpack.decode(path.read_bytes(), type=list[RetainedTile])
+            path.unlink()
+            self.node.import_evidence(now, items)
+            self._finish_call(now)
 
     def _check_memory(self, now: float) -> None:
         if not self._has_limits:

@@ -91,5 +91,16 @@ class Mission:
     def get_database_path(self, node_id: int) -> Path:
         return self.directory.get_database_path(self.names[node_id])
 
+    def is_handed_over(self, node_id: int, now: float) -> bool:
+        """Return whether a drone that ends at `now` restarts with its own sortie's logs."""
+        joined, _ = self.plan.locate_node(node_id)
+        has_next_logs = self.world.launch.next_start_s < self.scenario.duration_s
+        return (
+            bool(joined and joined.replica_count) and has_next_logs and now >= self.plan.radio_end_s
+        )
+
+    def get_handover_path(self, node_id: int) -> Path:
+        return self.directory.get_node_directory(self.names[node_id]) / "handover.msgpack"
+
     def open_disk(self, node_id: int, use_fsync: bool) -> SqliteDisk | None:
         return open_node_disk(self.directory, self.plan, node_id, use_fsync)

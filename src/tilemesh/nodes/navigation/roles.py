@@ -18,6 +18,7 @@ from tilemesh.nodes.priority_region import PriorityRegion
 from tilemesh.nodes.replica.node import Replica
 from tilemesh.nodes.resurvey.briefed_views import BriefedViews
 from tilemesh.nodes.resurvey.progress import ResurveyProgress
+from tilemesh.nodes.scout.handover import RetainedTile
 from tilemesh.nodes.scout.node import Scout
 from tilemesh.nodes.tablet.contacts import list_probe_tiles
 from tilemesh.nodes.tablet.node import Tablet
@@ -90,6 +91,15 @@ class ExploringScout(_DroneMixin, Scout):
     @cached_property
     def _floor_client(self) -> FloorClient:
         return FloorClient(self._context)
+
+    def export_evidence(self) -> list[RetainedTile]:
+        """End this boot's writes, and return the geometry that the closed logs have not taken."""
+        return self._evidence.export_tiles(self._writer.list_deltas())
+
+    def import_evidence(self, now: float, items: list[RetainedTile]) -> None:
+        for item in items:
+            self._evidence.import_tile(item)
+            self._enforce_memory_limit(now)
 
     def _handle_message(self, now: float, source: int, message: Message) -> None:
         if not isinstance(message, FloorAssignment):

@@ -19,6 +19,7 @@ from tilemesh.model.sampling.packed_samples import PackedSamples, pack_samples, 
 from tilemesh.model.sampling.sample_store import SampleObserver, SampleStore, TileSamples
 from tilemesh.nodes.mesh_node import NodeContext
 from tilemesh.nodes.scout.delta_ledger import DeltaLedger, FrozenDelta
+from tilemesh.nodes.scout.handover import RetainedTile
 from tilemesh.nodes.scout.withheld_writes import PackedDelta
 from tilemesh.protocol.geometry import CELL_UNKNOWN
 from tilemesh.protocol.hardware import SensorFrame
@@ -279,6 +280,33 @@ class Evidence:
             pending.novelty_m2, origin.novelty_m2, self._store.get_novelty(tile)
         )
         pending.is_contradicted = self._store.is_contradicted(tile)
+
+    def export_tiles(self, deltas: Sequence[Delta]) -> list[RetainedTile]:
+        """Remove all samples of verified poses, with those of the uncommitted `deltas`."""
+        for delta in deltas:
+            self._requeue_samples(delta)
+        self._apply_pose_state()
+        items = []
+        for tile in [t for t, pending in self.pending.items() if not self._is_blocked(pending)]:
+            pending, samples = self.pending.pop(tile), self._store.take_samples(tile)
+            packed = pack_samples(samples, self._context.platform.charge_operations)
+            items.append(
+                RetainedTile.from_samples(tile, pending.first_seen_s, pending.uncertainty_m, packed)
+            )
+            self._sample_counts["observed"] -= packed.sample_count  # The next boot counts them.
+        return items
+
+    def import_tile(self, item: RetainedTile) -> None:
+        """Its pose was verified, so it precedes any doubt of this boot. A read comes first."""
+        samples = unpack_samples(item.to_samples(), self._context.platform.charge_operations)
+        self._store.restore_samples(item.tile, samples)
+        self._sample_counts["observed"] += samples.sample_count
+        if item.tile in self._store:
+            seen_s, novelty_m2 = item.first_seen_s, self._store.get_novelty(item.tile)
+            pending = PendingTile(seen_s, seen_s, seen_s, novelty_m2, item.uncertainty_m)
+            pending.is_contradicted = self._store.is_contradicted(item.tile)
+            pending.is_backlog, pending.needs_read, pending.last_seen_s = True, True, -math.inf
+            self.pending[item.tile] = pending
 
     def record_submit(self, delta: Delta) -> None:
         self.ledger.record_submit(delta, delta.origin.replaces, round(delta.origin.first_seen_s, 2))

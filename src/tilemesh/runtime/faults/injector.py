@@ -167,6 +167,7 @@ class FaultInjector:
         self._schedule(restart_s, partial(self._restart_node, node_id))
         if node_id in self._local_ids and node_id not in self.lost_ids:
             self._driver.kill_node(node_id)
+            self._mission.get_handover_path(node_id).unlink(missing_ok=True)
 
     def list_unreached_faults(self) -> list[FaultRecord]:
         begun = {record.index for record in self.records}
