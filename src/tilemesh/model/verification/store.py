@@ -48,7 +48,8 @@ _LEVEL_TOLERANCE_M: Final = 0.08
 """Columns this near to their page's median height share its layer, which shortens their code."""
 _JUDGE_OPERATIONS: Final = 400 * TILE_PIXELS**2
 _ENTRY_BYTES: Final = 150
-_FIXED_BYTES: Final = 2000
+_FIXED_BYTES: Final = 3000
+"""The `NoiseEstimator` takes 1,000 of them."""
 
 _PAGE_DTYPE: Final = np.dtype([("key", np.int64, 3), ("started_at", float), ("seen_at", float)])
 
