@@ -33,6 +33,8 @@ from tilemesh.protocol.mission import MissionPlan
 
 _TICK_S: Final = 0.5
 _REPLY_TICK_S: Final = 0.05
+_LIBRARY_BYTES: Final = 6000
+"""The caches that NumPy and the interpreter fill at their first use, which measure about 3 kB."""
 _MEMORY_MARGIN_BYTES: Final = 90_000
 """Room for the driver's frame buffers and for what one sensor frame adds."""
 _RETURN_RESERVE_BYTES: Final = 60_000
@@ -227,6 +229,7 @@ class Scout(MeshNode):
     def get_memory_bytes(self) -> int:
         return (
             WORKING_MEMORY_BYTES
+            + _LIBRARY_BYTES
             + self._context.nbytes
             + self._evidence.nbytes
             + self._writer.nbytes
