@@ -73,11 +73,17 @@ class FeedLoad:
         testbed.run_for(duration_s)
         return np.array(self.arrivals[first_index:]).reshape(-1, 3)
 
-    def _map_tile(self, shard):
+    def add_backlog(self, gains_m2):
+        """Map one tile for each of `gains_m2` in every shard, at once."""
+        for shard in self._queues:
+            for gain_m2 in gains_m2:
+                self._map_tile(shard, gain_m2)
+
+    def _map_tile(self, shard, gain_m2=TILE_AREA_M2):
         self._mapped_counts[shard] += 1
         version, tile = divmod(self._mapped_counts[shard], _TILE_COUNT)
         self._queues[shard].record_version(self.testbed.now, tile, 1 + version)
-        self._queues[shard].record_gain(self.testbed.now, tile, TILE_AREA_M2, 0.0)
+        self._queues[shard].record_gain(self.testbed.now, tile, gain_m2, 0.0)
 
     def _announce_credit(self):
         credit = self._controller.compute_credit(self.testbed.now, self._feeds.values(), False)

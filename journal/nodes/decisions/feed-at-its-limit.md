@@ -29,3 +29,55 @@ A sign's view also counted as 4 m² for 70 bytes, and took 180.
 
 While the map grows, a view now carries appearance only if the sign gains more than the geometry. The sign follows, as 1.5 m². A person's picture still goes at once. On an idle feed this costs one more view for each such tile.
 `tests/nodes/feed/test_marking_order.py` shows the order.
+
+## A model of `field-1000`
+
+The mission takes CPU hours. So we replayed the tile histories of `field` seed 5101, with each version's real gain and bytes, through the feed's queues and controller on the bare mesh of 192 relays.
+Each floor grows from 150 to 280 s, and the lowest floors carry other traffic. It has the mission's symptoms: an intake that falls from 10 to 6.5 kB/s, a price of 2,500, and a p90 of 20 s in the mesh.
+The last floor is on the leaders at 287 s. With a single queue in place of the mesh, it is on the tablet at:
+
+| Order of the views | 6.5 kB/s | 8 kB/s | 9 kB/s |
+|---|---|---|---|
+| The product's | 351 | | 318 |
+| One central queue by gain per byte | 354 | 322 | 308 |
+| And upright surface counts three or four times | 345 | 321 | 307 |
+| Incomplete tiles count a twentieth | 381 | 335 | |
+| An oracle, which knows each tile's last version | 346 | 318 | |
+
+**The order is worth under 10 s, and each kB/s or each 12% of the bytes about 15 s.** So a higher gain for detail was not built. On `field`, the detail recall passes a few seconds after the recall.
+Headers are 15 of a view's 74 bytes, and we saw only 3 to save.
+
+## A shard states its next batch's gain
+
+The price was computed from each shard's last batch. While a backlog drains, the best tiles go first, so the next batch gains half as much, and the mesh stood half idle. A batch now states the best batch that it leaves,
+plus what has arrived since its predecessor. That is the old value while the backlog is steady or empty.
+
+| | Before | After |
+|---|---|---|
+| 64 relays drain uneven gains, on a mesh of 13 kB/s: intake from 20 to 40 s | 6.4 kB/s | 9.7 kB/s |
+| Tiles left after 40 s, of 4,096 | 1,077 | 207 |
+| The overload test's p90 in the mesh, four seeds at two loads | 7.5 to 9.4 s | 6.1 to 8.5 s |
+| Its intake | 2.1 to 2.6 kB/s | 2.1 to 2.4 kB/s |
+| The model's last and mean floor, seed 1 | 334; 324 s | 328; 320 s |
+| Seed 2 | 322; 315 s | 322; 314 s |
+
+## What did not work
+
+| On the model | Result |
+|---|---|
+| A budget of up to twice the limit while batches wait over 4 s on the leaders (`experiments/backlog_budget.patch`) | 320; 314 s and 319; 311 s. But the overload test's p90 rose to 16 s |
+| The same, raised only while the mean delay is under 2 s | 326; 319 s and 321; 315 s, and 11 to 12 s in that test |
+| A budget that integrates the delay, with three scales of the local factor | It winds up: prices of 5,000 to 15,000, and 3 to 5.5 kB/s at 260 s |
+| A relay's quota of 900 bytes for each neighbour's views, not 4,500 | The same queues of 20 to 30 s |
+
+## What stands in the way
+
+- **Three relays reach the tablet,** and each must receive and send every byte: 3 to 5 kB/s each, and 10.3 kB/s together beside other traffic. One pass of `field-1000` is 1 MB with its headers, so 100 s of them.
+  Their neighbours find them busy in 60 to 77% of the attempts, and one of those then holds 20 to 50 kB for 30 s, until it expires. More relays in the tablet's range, without shards of their own, are untried.
+- **A backlog on an idle feed leaves at once,** at a price of 1, and then queues in the mesh for up to 30 s. Only a restarted tablet raises the price beforehand.
+- **`field` in 150 s needs a faster flight.** It is explored at 136 to 157 s, and the uncongested floors then need 13 to 25 s.
+
+## Seed 5101 of `field`
+
+It takes 205 s at b1228634 as well, and the feed is not the cause. Four replicas of one quarter of the upper floors are missing or crashed. Two relays there each lead two shards, with followers in other quarters.
+All those shards can commit by 144 s, but both relays have a load of 0.75 until 190 s, mostly of appends and copies to standbys, behind which deltas wait for up to 20 s. We did not find which commit changed that layout.

@@ -64,6 +64,10 @@ _SMALL_GAIN_M2: Final = 1.0
 _MAX_TILES_PER_CALL: Final = 64
 """Bounds the time and the memory that one call takes in a large shard."""
 _FIXED_BYTES: Final = 2500
+_IS_COMPLETE: Final = 1
+"""A view flag: nearly all of the tile's cells are known."""
+_IS_APPEARANCE_DUE: Final = 2
+"""A view flag: the tile's new geometry is sent at full quality."""
 
 _TILE_ROW: Final = np.dtype(
     [
@@ -74,8 +78,7 @@ _TILE_ROW: Final = np.dtype(
         ("is_pending", np.bool_),  # The latest version has not been sent at full quality.
         ("is_required", np.bool_),  # After a loss, a restart or a recovery. It is sent whole.
         ("has_small_gain", np.bool_),  # At its last comparison with the held view.
-        ("is_complete", np.bool_),  # Nearly all of its cells are known.
-        ("is_appearance_due", np.bool_),  # A view of its new geometry is sent at full quality.
+        ("view_flags", np.uint8),  # Of its last comparison.
         ("is_sighted", np.bool_),  # Its observation time has not been sent.
         ("gain_m2", np.float16),  # NaN until the latest version is compared with the held view.
         ("color_gain", np.float16),  # See `AppearanceModel.measure_gain`.
@@ -87,7 +90,13 @@ _TILE_ROW: Final = np.dtype(
 
 
 def _weigh_gains(rows: Any) -> Any:
-    return rows["gain_m2"] * np.where(rows["is_complete"], 1.0, _INCOMPLETE_WEIGHT)
+    return rows["gain_m2"] * np.where(rows["view_flags"] & _IS_COMPLETE, 1.0, _INCOMPLETE_WEIGHT)
+
+
+def _select_best_batch(gains_m2: NDArray[Any]) -> NDArray[np.intp]:
+    """Return indices into `gains_m2`, which is not empty."""
+    indices = np.argsort(-gains_m2, kind="stable")[: MAX_BATCH_BYTES // _VIEW_BYTES]
+    return np.compress(gains_m2[indices] >= _MIN_GAIN_RATIO * gains_m2[indices[0]], indices)
 
 
 class FeedQueue:
@@ -110,6 +119,8 @@ class FeedQueue:
         self._sent_at = -math.inf
         self._deficit_bytes = -phase * MAX_BATCH_BYTES
         """By how much the last batch of new geometry exceeded its estimate."""
+        self._backlog_m2 = 0.0
+        """The gain of the best batch that the last one left."""
         self._grown_at = self._sighting_at = self._remeasure_at = -math.inf
 
     def __contains__(self, tile: int) -> bool:
@@ -161,13 +172,20 @@ class FeedQueue:
 
     def is_appearance_due(self, tile: int) -> bool:
         """A tablet that has lost its map gets all geometry first, at a tenth of the bytes."""
-        return bool(self._get_row(tile)["is_appearance_due"]) and not self.is_required(tile)
+        row = self._get_row(tile)
+        return bool(row["view_flags"] & _IS_APPEARANCE_DUE and not row["is_required"])
 
     def measure_demand(self, now: float, tiles: Iterable[int]) -> tuple[int, int]:
-        """Return `FeedViews.demand_m2` and `wait_s` of a batch of new geometry with `tiles`."""
+        """Return `FeedViews.demand_m2` and `wait_s` of a batch of new geometry with `tiles`.
+
+        The next batch gains what this one leaves, and as much new surface as this one has gained.
+        """
+        if not (tiles := list(tiles)):
+            return 0, 0
         rows = [self._get_row(tile) for tile in tiles]
-        since = max(self._sent_at, min((float(r["changed_at"]) for r in rows), default=now))
-        gain_m2 = sum(float(_weigh_gains(row)) for row in rows)
+        since = max(self._sent_at, min(float(row["changed_at"]) for row in rows))
+        gain_m2 = max(0.0, sum(float(_weigh_gains(row)) for row in rows) - self._backlog_m2)
+        gain_m2 = max(1.0, gain_m2 + self._measure_backlog(tiles))
         interval_s = min(max(now - self._sent_at, _MIN_DELAY_S), _DEMAND_HORIZON_S)
         return round(gain_m2 * _DEMAND_HORIZON_S / interval_s), round(max(0.0, now - since))
 
@@ -202,7 +220,7 @@ class FeedQueue:
         # A first view is never a refinement, since a status must show that the tile is mapped.
         gain_m2 = max(gain_m2, 2 * MIN_GAIN_M2 * (not row["sent_version"]))
         row["gain_m2"], row["color_gain"] = gain_m2, color_gain
-        row["is_complete"], row["is_appearance_due"] = is_complete, is_appearance_due
+        row["view_flags"] = _IS_COMPLETE * is_complete | _IS_APPEARANCE_DUE * is_appearance_due
         row["has_small_gain"] = gain_m2 < _SMALL_GAIN_M2
         self._grown_at = now if gain_m2 >= _SMALL_GAIN_M2 else self._grown_at
 
@@ -248,6 +266,7 @@ class FeedQueue:
             excess_bytes = batch_bytes - PACKET_OVERHEAD_BYTES - _VIEW_BYTES * len(batch.views)
             self._bytes_per_m2, self._deficit_bytes = 0.0, max(0, excess_bytes)
             self._sent_at = now
+            self._backlog_m2 = self._measure_backlog([view.tile for view in batch.views])
         else:
             self._ready_at[priority] = now + batch_bytes / bytes_per_s
         if priority == FeedPriority.REFINEMENT and batch_bytes < MAX_BATCH_BYTES:
@@ -309,8 +328,7 @@ class FeedQueue:
         if not gains_m2.any():
             self._bytes_per_m2, self._accrued_at = 0.0, math.inf
             return is_selected
-        indices = np.argsort(-gains_m2, kind="stable")[: MAX_BATCH_BYTES // _VIEW_BYTES]
-        indices = indices[gains_m2[indices] >= _MIN_GAIN_RATIO * gains_m2[indices[0]]]
+        indices = _select_best_batch(gains_m2)
         changed_at = float(self._rows["changed_at"][indices].min())
         if self._accrued_at == math.inf:
             self._accrued_at = changed_at
@@ -320,6 +338,12 @@ class FeedQueue:
         is_paid = self._bytes_per_m2 * gains_m2[indices].sum() >= cost_bytes
         is_selected[indices] = is_paid and now - changed_at >= _MIN_DELAY_S
         return is_selected
+
+    def _measure_backlog(self, sent_tiles: Sequence[int]) -> float:
+        """Return the gain of the best batch of new geometry without `sent_tiles`."""
+        rows = self._rows[~np.isin(np.asarray(self.tiles)[self._has_row], sent_tiles)]
+        gains_m2 = _weigh_gains(rows[rows["is_pending"] & (rows["gain_m2"] >= MIN_GAIN_M2)])
+        return float(gains_m2[_select_best_batch(gains_m2)].sum()) if len(gains_m2) else 0.0
 
     def _get_row(self, tile: int) -> Any:
         """Create the row if it is missing, which invalidates all rows returned earlier."""

@@ -25,7 +25,7 @@ _MIN_DEMAND_S: Final = 3.0
 """A batch's gain counts for at least this long, so that a growing map leaves air time to writes."""
 _DEMAND_WAIT_COUNT: Final = 2.0
 _USED_DEMAND_FRACTION: Final = 0.85
-"""A shard's next batch gains less than its last. The delay factor corrects what remains."""
+"""Shards send less than they state. The delay factor corrects what remains."""
 _RESYNC_GAIN_M2: Final = 250.0
 """Of a full batch, which is expected of a shard that has yet to answer a restarted tablet."""
 _PERMIT_SHARE: Final = 0.25
