@@ -20,7 +20,7 @@ def choose_witnesses(costs, others, floors=SPREAD_FLOORS):
 
 
 def test_distant_witnesses_that_no_quorum_needs_stay():
-    assert choose_witnesses((2, 2, 2, 9, 9), [Candidate(9, 8, 2)]) == {*TARGET.witnesses, 9}
+    assert choose_witnesses((2, 2, 2, 9, 9), [Candidate(9, 8, 2)]) == set(TARGET.witnesses)
 
 
 def test_distant_witness_that_a_quorum_needs_after_a_loss_is_replaced():

@@ -79,18 +79,33 @@ def _choose_extra_witnesses(
 ) -> tuple[int, ...]:
     """With these, a quorum outlasts a collapse, one more loss and a restart.
 
-    They must leave at most three voters on any two adjacent floors, and on any host.
+    A configuration costs about 10 kB of air. So they change only together with other voters, or to
+    make the count complete.
     """
-    floors, voter_ids = [voter.floor for voter in voters], [voter.node_id for voter in voters]
+    floors = [voter.floor for voter in voters]
     if any(exceeds_floor_quota(floors[:index], floor) for index, floor in enumerate(floors)):
         return ()
-    previous = situation.previous
-    max_count = MAX_VOTER_COUNT if situation.may_move_witnesses else sum(map(len, previous))
-    for item in sorted(candidates, key=lambda item: _rank_witness(plan, situation, voters, item)):
+    ranked = sorted(candidates, key=lambda item: _rank_witness(plan, situation, voters, item))
+    previous_ids = {*situation.previous.members, *situation.previous.witnesses}
+    kept = [item for item in ranked if item.node_id in previous_ids]
+    landed = [item for item in ranked if item.is_landed or item in kept]
+    kept_ids = _list_spread_witnesses(plan, voters, kept)
+    if {*kept_ids, *(voter.node_id for voter in voters)} != previous_ids:
+        return _list_spread_witnesses(plan, voters, landed)
+    node_ids = _list_spread_witnesses(plan, voters, kept + landed)
+    is_complete = len(voters) + len(node_ids) == MAX_VOTER_COUNT
+    return node_ids if is_complete and situation.may_move_witnesses else kept_ids
+
+
+def _list_spread_witnesses(
+    plan: MissionPlan, voters: list[Candidate], candidates: list[Candidate]
+) -> tuple[int, ...]:
+    """Return the first that leave at most three voters on any two adjacent floors, and any host."""
+    floors, voter_ids = [voter.floor for voter in voters], [voter.node_id for voter in voters]
+    for item in candidates:
         if (
-            len(voter_ids) < max_count
+            len(voter_ids) < MAX_VOTER_COUNT
             and item.node_id not in (*voter_ids, *plan.tablet_ids)
-            and (item.is_landed or item.node_id in previous.witnesses)
             and not (item.has_failed or exceeds_floor_quota(floors, item.floor))
             and not count_host_excess(plan, voter_ids, item.node_id)
         ):
