@@ -1,6 +1,7 @@
 """Checks that need more than the run directory, since they concern a moment or a hidden step."""
 
 from collections import defaultdict
+from contextlib import suppress
 
 from testbed.replication.copies import CopyCounter
 from tilemesh.model.codec.sections import Section, join_sections, split_sections
@@ -16,6 +17,8 @@ class SyncedLog:
         self.database = database
         self._applied_deltas = defaultdict(set)
         self._next_indices = defaultdict(lambda: 1)
+        self._last_terms = {}
+        """By shard, of the entry before the next index. It changes if a recovery replaces that."""
 
     def list_deltas(self, shard):
         if shard not in store.list_shards(self.database):
@@ -23,6 +26,8 @@ class SyncedLog:
         applied, tail = self._applied_deltas[shard], set()
         try:
             applied_index = store.read_shard_record(self.database, shard).applied_index
+            if self._read_last_term(shard) != self._last_terms.get(shard):
+                self._next_indices[shard] = 1
             entries = list(store.read_entries(self.database, shard, self._next_indices[shard]))
         except CorruptRecordError:
             applied_index, entries = 0, store.LOG.scan_intact_backwards(self.database, shard)
@@ -31,7 +36,14 @@ class SyncedLog:
             if isinstance(entry.command, Submit):
                 (applied if index <= applied_index else tail).add(entry.command.delta_id)
         self._next_indices[shard] = applied_index + 1
+        self._last_terms[shard] = self._read_last_term(shard)
         return applied | tail
+
+    def _read_last_term(self, shard):
+        with suppress(CorruptRecordError):
+            entry = store.LOG.read(self.database, shard, self._next_indices[shard] - 1)
+            return entry and entry.term
+        return None
 
 
 class OnlineChecker:
