@@ -28,3 +28,14 @@ def test_only_a_saturated_channel_stretches_retries(radio_load, channel_load, ex
 def test_a_busy_radio_has_contention_only_on_a_shared_channel(shared_channel):
     meter = measure_load(shared_channel=shared_channel, radio_load=0.5, channel_load=0)
     assert meter.contention == shared_channel
+
+
+@pytest.mark.parametrize(("channel_count", "expected_saturation"), [(1, 10), (16, 0)])
+def test_a_busy_channel_is_saturated_only_without_sessions(channel_count, expected_saturation):
+    radio = RadioSection(shared_channel=True, channels=channel_count).create_spec()
+    meter = LoadMeter(0.0, radio)
+    for step in range(1, 600):
+        meter.record_channel_load(step / 10, 0.9)
+        meter.update_load(step / 10)
+    assert meter.saturation == pytest.approx(expected_saturation, abs=0.01)
+    assert (meter.pop_load_level() > 0) == (expected_saturation > 0)

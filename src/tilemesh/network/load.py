@@ -64,6 +64,8 @@ class LoadMeter:
         self.idle_class_at = now
         """When the idle classes may next use this radio."""
         self._bytes_per_s, self._is_shared = radio.bytes_per_s, radio.shared_channel
+        self._has_sessions = radio.channels > 1
+        """Long frames then leave the sensed channel, so its load limits no throughput."""
         self._updated_at = self._sensed_at = self._heard_at = now
         self._air_bytes = self._radio_load = self._channel_load = 0.0
         self._neighbour_level = self._level_error = 0.0
@@ -118,5 +120,7 @@ class LoadMeter:
             target = _compute_excess(max(self._channel_load, neighbour_load))
             weight = 1 - math.exp(-elapsed_s / _RETRY_TIME_CONSTANT_S)
             self._excess += weight * (target - self._excess)
-            self._own_excess += weight * (_compute_excess(self._channel_load) - self._own_excess)
-            self.saturation = max(0.0, self._excess - _SATURATED_EXCESS)
+            if not self._has_sessions:
+                own_excess = _compute_excess(self._channel_load)
+                self._own_excess += weight * (own_excess - self._own_excess)
+                self.saturation = max(0.0, self._excess - _SATURATED_EXCESS)
