@@ -23,6 +23,8 @@ _SMALL_FLOOR_QUIET_S: Final = 30.0
 _MIN_LOST_AREA_M2: Final = 3.0
 _COLLAPSE_QUIET_S: Final = 18.0
 """When a tile loses that much surface, more corrections of the map will follow."""
+_RETURN_QUIET_S: Final = 12.0
+"""The first views of a shard that has returned from an outage arrive within this time."""
 
 
 def has_permit(context: NodeContext) -> bool:
@@ -55,6 +57,12 @@ class PermitIssuer:
 
     def postpone_permit(self, now: float) -> None:
         self._changed_at = max(self._changed_at, now)
+
+    def revoke_permit(self, now: float) -> None:
+        """New geometry is known to be on its way, although the map has not grown yet."""
+        if now - self._issued_at <= _PERMIT_LIFETIME_S:
+            self._issued_at = -math.inf
+            self.postpone_permit(now + _RETURN_QUIET_S)
 
     def check_permit(self, now: float) -> bool:
         if now >= self._checked_at + _INTERVAL_S:

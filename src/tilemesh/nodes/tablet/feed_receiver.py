@@ -93,7 +93,10 @@ class FeedReceiver:
     def handle_status(self, now: float, created_at: float, source: int, status: FeedStatus) -> None:
         epoch = get_term_epoch(status.session_id.term)
         feed = self._find_feed(status, epoch) if source in self._context.plan.replica_ids else None
+        was_silent = feed is not None and feed.is_silent(created_at)
         if feed and feed.record_status(now, created_at, source, status):
+            if was_silent and (feed.outdated_tiles or not feed.is_synced):
+                self.permits.revoke_permit(now)
             self._directory.record_leader(status.shard, source)
             self._directory.record_index(status.shard, replace_epoch(0, epoch))
 

@@ -145,6 +145,10 @@ class ShardFeed:
     def has_priority_tiles(self) -> bool:
         return bool(self._priority_tiles)
 
+    def is_silent(self, now: float) -> bool:
+        """Return whether the last status is older than the lifetime of a batch."""
+        return now - (self.contact_at or 0) > _MAX_TIMEOUT_S
+
     def get_resync_deadline(self) -> float:
         """Return until when readers should wait for the shard's versions, or 0."""
         return self._resync_deadline if self.unverified_tiles else 0.0
@@ -205,10 +209,13 @@ class ShardFeed:
             return False
         if self.status and created_at < (self.contact_at or 0):
             return False
+        was_silent = self.status is not None and self.is_silent(created_at)
         self.leader_id, self._session.status, self.contact_at = leader_id, status, created_at
         self.leader_due_at = min(self.leader_due_at, created_at)
         self._session.expect_batches(now, status.next_sequence)
         self._session.settle_batches(status.first_sequence)
+        if was_silent and self._session.expected_at:  # Most have expired, so no timeout is awaited.
+            self._session.record_loss(max(self._session.expected_at))
         mask = int.from_bytes(status.outdated_mask, "little")
         tiles = frozenset(tile for bit, tile in enumerate(self.tiles) if mask >> bit & 1)
         report = _Report(created_at, status.next_sequence, tiles)
