@@ -3,6 +3,9 @@
 import numpy as np
 import pytest
 
+from testbed.localization.flights import FULL_SENSOR
+from tilemesh.model.sampling.sample_store import _MIN_CACHE_BYTES
+from tilemesh.model.scene_model import WORKING_MEMORY_BYTES
 from tilemesh.nodes.coverage_messages import (
     COMPLETE_LEVEL,
     PAGE_TILE_COUNT,
@@ -10,6 +13,7 @@ from tilemesh.nodes.coverage_messages import (
     encode_levels,
 )
 from tilemesh.nodes.scout.evidence import PendingTile
+from tilemesh.nodes.scout.node import _MEMORY_MARGIN_BYTES, _RETURN_RESERVE_BYTES
 from tilemesh.nodes.scout.write_schedule import WriteClass
 from tilemesh.protocol.messages import ReadReply
 
@@ -113,3 +117,18 @@ def test_leader_that_cannot_commit_broadcasts_no_coverage(start_swarm):
     swarm.run_for(12)
     reply_times_s = {envelope.t for envelope in swarm.list_deliveries(ReadReply)}
     assert {envelope.t for envelope in swarm.list_deliveries(Coverage)} <= reply_times_s
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="working memory, margins, localization and the mesh leave under 1.5 MB of 2 MiB",
+)
+def test_scout_out_of_range_has_room_for_a_backlog_of_1_5_mb(start_swarm):
+    fault = '{kind = "out_of_range", target = "scouts", count = 4, at_s = 1, duration_s = 30}'
+    swarm = start_swarm(*FULL_SENSOR, f"faults=[{fault}]")
+    swarm.run_for(10)
+    scout = swarm.get_node(swarm.scout_ids[0])
+    fixed_bytes = WORKING_MEMORY_BYTES + scout._context.nbytes
+    fixed_bytes += _MEMORY_MARGIN_BYTES + _RETURN_RESERVE_BYTES + _MIN_CACHE_BYTES
+    assert swarm.plan.memory_bytes - fixed_bytes >= 1_500_000
