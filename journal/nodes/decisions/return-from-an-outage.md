@@ -27,7 +27,7 @@ Replicas computed for 8% of the mission and used their radios for 31%. After the
 | 5 shards without a leader, two of them since the partition began | Partly on their members, and the rest on scouts | Elections, which took up to 70 s on the full relays, and then the scouts' search for the leaders |
 
 **The relays were full of reads of tiles that were mapped.** Scouts that get no new goal keep flying, and held 47,000 tiles by the time they landed. A read is their only way to learn
-that a buffer adds nothing. Waiting buys such a read at any price, so all were due at once. Of 7,000 reads from 430 to 530 s, 51 were of a blank tile, and 87% of one
+that a buffer adds nothing. Waiting buys such a read at any price, so all were due at once. Of 7,000 reads from 430 to 530 s, 51 were of a blank tile, and 89% of one
 with four or more deltas. Those gave a delta in 40% of the cases, and 20 to 130 samples in the mean, against 2,300 for a blank tile.
 
 ## The smaller mission
@@ -55,3 +55,21 @@ The first step gained little, since a third of the scouts were low on memory, an
 - A leader's coverage ends a scout's search for it. A leader that cannot commit broadcasts none.
 
 Dropping such evidence unread would save all of those reads. But two in five still add surface, so that would be a loss.
+
+## At full size, and the cost
+
+`field`, seed 9706, with the partition above. The last two rows also have changes to routing and consensus, and differ in a few of those.
+
+| Code | Usable after the return, s | MB until usable | Of those, bases | Acknowledgement p99, s | Samples shed, millions |
+|---|---|---|---|---|---|
+| b1228634 | 120 | 196 | | 229 | |
+| a50c348e, without these changes | 140 | 175 | 15.6 | 388 | 28.9 |
+| With them | **75** | 125 | 9.2 | 100 | 29.5 |
+
+The audits of the last two were clean. No other seed was flown, and **the target of 45 s is missed.** The first views of floors 9 and 11 still came 30 to 40 s after the return, and floor 9 then took another 35 s.
+Neither was traced in that run. In the first, such delays were the feed's recovery of lost batches and the elections of shards whose quorum lay on the other side.
+
+The last minor gains arrive later. On the smaller mission, landed scouts read about 60 tiles a second instead of 140, on radios that are 30% busy instead of 70%.
+The effect on missions whose radios stop was not measured.
+
+Untried: a herd of scouts reads the same blank tiles when a shard returns. On one floor, 794 reads in 15 s gave 160 deltas. The leader could admit a few readers at a time.
