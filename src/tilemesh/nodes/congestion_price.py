@@ -16,6 +16,8 @@ from tilemesh.protocol.mission import MissionPlan
 _DELAY_SCALE_S: Final = 4.0
 """The price grows by a factor of e with this much delay. Less would make the load oscillate."""
 _MAX_DELAY_S: Final = 12.0
+_SATURATION_WEIGHT: Final = 0.25
+"""Views precede writes on one channel, so their own queues do not show that it is full."""
 _UNIT_WRITE_PRICE: Final = 300.0
 _WRITE_EXPONENT: Final = 0.25
 """Writes follow the price only this much: most of their cost is local, and memory is scarce."""
@@ -31,6 +33,7 @@ def compute_delay_factor(mesh: Mesh, tablet_id: int) -> float:
 def compute_local_credit(mesh: Mesh, tablet_id: int, credit: Credit) -> Credit:
     """Return what remains at this node of the `credit` that `tablet_id` has announced."""
     factor = compute_delay_factor(mesh, tablet_id)
+    factor *= 1 + _SATURATION_WEIGHT * mesh.get_saturation()
     return credit._replace(
         bytes_per_s=credit.bytes_per_s / factor,
         priority_bytes_per_s=credit.priority_bytes_per_s / factor,

@@ -61,6 +61,8 @@ _COALESCING_S: Final = 3.0
 long as the last change has taken."""
 _WITNESS_COALESCING_S: Final = 12.0
 """Replaces that if a change only moves some of the witnesses that the target moves."""
+_SATURATED_DEFERRAL_S: Final = 25.0
+"""Times the channel's saturation: the wait of a change that only improves the witnesses."""
 _INVITATION_TIMEOUT_S: Final = 3.0
 """The first configuration waits this long for its new voters, since a second would need the distant
 first witnesses again."""
@@ -226,6 +228,9 @@ class Reconfigurer:
             )
         if leader.may_commit and self._moves_only_live_witnesses(proposal):
             is_due &= waited_s > _WITNESS_COALESCING_S
+        deferral_s = _SATURATED_DEFERRAL_S * self._host.mesh.get_saturation()
+        if now - self._changed_s < deferral_s and self._is_optional(proposal):
+            is_complete = is_due = False
         if not current.in_sync:
             is_invited = target_ids.issubset(proposal.list_participant_ids())
             has_priority = has_priority and (is_invited or waited_s > _INVITATION_TIMEOUT_S)
@@ -245,6 +250,19 @@ class Reconfigurer:
         if late_ids - self._late_ids:
             leader.poll_followers(now, _LATE_POLL_AGE_S)
         self._late_ids = late_ids
+
+    def _is_optional(self, proposal: Configuration) -> bool:
+        """Return whether `proposal` changes only witnesses, of which none is lost or restarted."""
+        current = self._log.configuration
+        named = (
+            current.get_voter(voter.node_id) for voter in {*proposal.voters} - {*current.voters}
+        )
+        return (
+            self._leader.may_commit
+            and proposal.allows_commits
+            and (proposal.members, proposal.in_sync) == (current.members, current.in_sync)
+            and not (self._lost_ids or any(voter and voter.nonce for voter in named))
+        )
 
     def _moves_only_live_witnesses(self, proposal: Configuration) -> bool:
         current = self._log.configuration
