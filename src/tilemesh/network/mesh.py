@@ -36,7 +36,11 @@ _PAUSE_TIMEOUT_S: Final = 8.0
 _MAX_WAITING_LINK_S: Final = 60.0
 """A scout that launches later than this opens no link before. Relays cannot serve such a crowd."""
 _MAX_INHERITED_AGE_S: Final = 5.0
-"""A replacement keeps its predecessor's age, and so its position in the queue, up to this."""
+"""A replacement keeps its predecessor's age, and so its position in the queue, up to this.
+
+So does a relayed `FEED` packet on a saturated channel. Backpressure bounds its queues, and packets
+that expire behind the bottleneck would waste all of its air time.
+"""
 
 
 class Delivery(NamedTuple):
@@ -475,6 +479,8 @@ class Mesh:
     def _relay_packet(self, now: float, packet: Packet) -> None:
         if packet.upstream == packet.source:
             self._record_gateway(now, packet)
+        if packet.traffic_class == TrafficClass.FEED and self._context.load_meter.is_saturated:
+            packet.created_at = max(packet.created_at, now - _MAX_INHERITED_AGE_S)
         if self._admit_packet(now, packet):
             self._route_packet(now, packet)
 

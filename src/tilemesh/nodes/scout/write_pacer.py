@@ -11,11 +11,11 @@ from typing import Final
 from tilemesh.network.mesh import Mesh
 from tilemesh.nodes.scout.write_schedule import Batch
 
-_PRICE: Final = 120.0
+_PRICE: Final = 300.0
 """In m2 s per kB, at a saturation of 1."""
-_MAX_INTERVAL_S: Final = 15.0
+_MAX_INTERVAL_S: Final = 30.0
 """At a saturation of 1, so that the smallest gains are written eventually."""
-_LOW_MEMORY_FACTOR: Final = 0.25
+_LOW_MEMORY_FACTOR: Final = 0.5
 
 
 class WritePacer:

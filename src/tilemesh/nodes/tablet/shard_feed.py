@@ -24,6 +24,8 @@ from tilemesh.protocol.versions import remove_epoch
 
 _MIN_TIMEOUT_S: Final = 4.0
 _MAX_TIMEOUT_S: Final = 30.0
+_MAX_TIMEOUT_FACTOR: Final = 3.0
+"""On a saturated channel, batches outlive their lifetime in the relays' queues."""
 """The lifetime of a batch in the mesh."""
 _QUEUE_DELAY_FACTOR: Final = 4.0
 """Of the mean. A late batch that counts as lost is sent again, which lengthens the queues."""
@@ -231,6 +233,7 @@ class ShardFeed:
         """Yield what is due to be sent to `leader_id`. A new status must precede a repetition."""
         min_timeout_s = min(_MIN_TIMEOUT_S + _QUEUE_DELAY_FACTOR * queue_delay_s, _MAX_TIMEOUT_S)
         timeout_s = self._transit.get_timeout_s(min_timeout_s, _MAX_TIMEOUT_S)
+        timeout_s *= min(max(1.0, retry_factor / 2), _MAX_TIMEOUT_FACTOR)
         for sequence, expected_at in self._session.expected_at.items():
             if now - expected_at > timeout_s:
                 self._session.record_loss(sequence)
