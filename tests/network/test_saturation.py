@@ -5,7 +5,7 @@ from functools import partial
 
 import pytest
 
-from testbed.mesh.simulation import MeshTestbed
+from testbed.mesh.simulation import MeshTestbed, list_chain_positions
 from tilemesh.protocol.radio import TrafficClass
 
 RELAY_IDS, SCOUT_ID = range(1, 5), 5
@@ -59,3 +59,37 @@ def test_a_scout_changes_its_gateway_on_a_saturated_channel_without_a_handshake(
     assert testbed.send(SCOUT_ID, 0, b"message", TrafficClass.DELTA)
     testbed.run_for(10)
     assert [payload for _, _, payload in testbed.deliveries[0]] == [b"message"]
+
+
+@pytest.mark.parametrize(
+    ("traffic_class", "wait_s", "is_saturated"),
+    [
+        (TrafficClass.REPLICATION, 6, False),
+        (TrafficClass.REPLICATION, 6, True),
+        (TrafficClass.FEED, 18, False),
+        (TrafficClass.FEED, 18, True),
+    ],
+)
+def test_a_message_outlives_its_lifetime_only_on_a_saturated_channel(
+    traffic_class, wait_s, is_saturated
+):
+    testbed = MeshTestbed(list_chain_positions(5), shared_channel=True)
+    testbed.run_for(20)
+    start_s = testbed.now
+    for host in testbed.hosts.values():
+        meter = host.mesh._context.load_meter
+        meter.saturation, meter.update_load = 10.0 * is_saturated, lambda now: None
+
+    def block_links():
+        """Have the message wait for `wait_s` at node 3, and then at node 2."""
+        for node_id, end_s in (3, start_s + wait_s), (2, start_s + 2 * wait_s):
+            host = testbed.hosts[node_id]
+            if testbed.now < end_s:
+                link = host.mesh._table.get_link(node_id - 1)
+                link.block_classes(host.read_clock(testbed.now), 1 << traffic_class)
+
+    block_links()
+    testbed.repeat(1, block_links)
+    assert testbed.send(4, 0, b"message", traffic_class)
+    testbed.run_for(2 * wait_s + 5)
+    assert len(testbed.deliveries[0]) == is_saturated

@@ -11,7 +11,7 @@ def measure_interval_s(saturation, gain_m2, is_memory_low=False):
     batch = Batch(0, WriteClass.FRESH, gain_m2, False, list(range(8)))
     assert pacer.is_due(0, batch, is_memory_low=is_memory_low)
     pacer.record_start(0)
-    return next(t for t in range(300) if pacer.is_due(t, batch, is_memory_low=is_memory_low))
+    return next(t for t in range(1200) if pacer.is_due(t, batch, is_memory_low=is_memory_low))
 
 
 def test_batches_wait_only_on_a_saturated_channel():

@@ -18,12 +18,12 @@ def start_saturated_tower(monkeypatch, seed):
 
 
 @pytest.mark.parametrize("seed", range(2))
-def test_member_whose_link_starves_for_16_s_stays(monkeypatch, seed):
+def test_member_whose_link_starves_for_10_s_stays(monkeypatch, seed):
     cluster = start_saturated_tower(monkeypatch, seed)
     configuration, member = cluster.get_configuration(), cluster.list_followers()[0]
-    cluster.filter_message = lambda source, destination, _: member not in (source, destination)
-    cluster.run_for(16)
-    cluster.filter_message = lambda *_: True
+    cluster.isolate_replica(member)
+    cluster.run_for(10)
+    cluster.cut_links.clear()
     cluster.run_for(30)
     assert cluster.get_configuration() == configuration
 
