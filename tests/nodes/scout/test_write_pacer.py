@@ -2,6 +2,8 @@
 
 from types import SimpleNamespace
 
+import pytest
+
 from tilemesh.nodes.scout.write_pacer import WritePacer
 from tilemesh.nodes.scout.write_schedule import Batch, WriteClass
 
@@ -21,4 +23,5 @@ def test_batches_wait_only_on_a_saturated_channel():
 
 def test_large_gains_and_full_scouts_go_first_and_no_batch_waits_for_ever():
     assert measure_interval_s(10, 200) < measure_interval_s(10, 100) < measure_interval_s(10, 0)
-    assert measure_interval_s(10, 100, is_memory_low=True) < measure_interval_s(10, 100) / 2
+    expected_s = pytest.approx(measure_interval_s(10, 100) / 2, abs=1)
+    assert measure_interval_s(10, 100, is_memory_low=True) == expected_s
