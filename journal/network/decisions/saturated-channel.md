@@ -50,7 +50,16 @@ domain of floors 1 to 3 also carries all views three times, so it needs about 13
 The signal is `Mesh.get_saturation()`, from the share of carrier senses that find the channel busy. A scout that holds back senses little, so relays put their share into two
 unused bits of each beacon. [The manual](../../../docs/network.md#a-saturated-channel) lists what follows from it.
 
-@@RESULTS@@
+Rows are cumulative, and also have the other changes of their day. The mean is that of the floors' recall.
+
+| Code | Mean at 220 s | At 420 s | Usable |
+|---|---|---|---|
+| Before | About 17% | 30% | Not by 1,200 s |
+| Links on demand, earlier link failures, costlier long links, writes at 90 m² s per kB | 30% | | Stopped at 240 s |
+| Later timeouts of consensus, rarer gossip and swaths, a price of 120 | 34% | | Stopped at 310 s. Seven upper shards had not started at 208 s |
+| Messages live for 30 s; windows of 70 frames, not 220 (a50c348e) | 35% | 55% | Not by 1,200 s, with three floors under 90% |
+| A price of 300, and half that at low memory, not a quarter | 34% | 72% | 760 s |
+
 
 ## What failed
 
