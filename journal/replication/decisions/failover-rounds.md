@@ -116,3 +116,29 @@ and a fourth 4 s later. No timeout could have replaced them in between, so the w
 |---|---|---|
 | Two members' pre-votes in place of a quorum's | One round of a leader's loss, 1 to 2 s | Two members that are cut off depose the leader on their return |
 | A configuration in the vote request | One round | Unsafe: a loser's configuration would outrank a committed one at the voters that missed that |
+
+## Twelve replicas at once
+
+`python -m benchmarks.limit_missions failover` crashes a quarter of `field`'s replicas at its peak, for 60 s. The target was 10 s for a lost leader. It is missed.
+
+| Seed 9705 | Leaders lost | Median, s | p90 | Usable, s |
+|---|---|---|---|---|
+| b1228634 | 21 | 37 | 99 | 300 |
+| a50c348e, with [ten voters, hurried witnesses and limited requests](lost-floors.md) | 17 | 41 | 113 | 280 |
+
+The flights differ, and so do the victims. The two medians cannot be told apart.
+
+**A route that outlives the leader is not the cause here.** Nearly all followers had given up their leader within 5 s. On the earlier code, seven of the 21 shards took 83 to 121 s: they lacked a quorum or a member until the
+crashed replicas returned, and then needed another 23 to 61 s. I logged the messages of one shard that kept its quorum, with six of nine voters alive, in another flight of that seed:
+
+| Step | s | Why |
+|---|---|---|
+| Detection | 5.3 | |
+| Pre-vote | 4.6 | The slowest of five voters, three floors away, across relays that are 60 to 90% busy |
+| Vote | 4.9 | The same |
+| First configuration | 12 | Two of the needed voters did not get it, and were asked again after 8 and 9 s |
+
+In a quiet mesh, the three rounds took 2 s together. Many shards copy a log at once: appends to single followers were 34 kB/s at their sources. So 10 s would need rounds of under 2 s on a mesh that has just lost
+a quarter of its relays, and more than half of the shards would have to keep a quorum with slack.
+
+Untried, since one run cannot tell their gain from noise: retries of a blocking round every 3 s; third copies in the paced class while two members commit; no probes of random replicas during a young election.

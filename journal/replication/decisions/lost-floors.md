@@ -5,7 +5,7 @@ All figures are simulated, one run each. The mission is `python -m benchmarks.li
 
 ## Where the time went
 
-Seed 9707 on the earlier code was not usable by 370 s, when the floors above the gap had 15 to 41% of their surface on the tablet.
+Seed 9707 on the earlier code was not usable by 480 s, when the floors above the gap had 19 to 48% of their surface on the tablet, and 17 shards were stalled.
 
 | Time, s | What happened | Air, kB/s | Of that, feed | Detours a second |
 |---|---|---|---|---|
@@ -21,12 +21,12 @@ about 60 s once most have arrived from above. With the usual 25 s to the tablet,
 
 | Cause | Change | Its own gain |
 |---|---|---|
-| A search ends at the first link, across two slabs, and that one link carries half of the building | A scout on a floor without replicas takes the nearest planned station, if it hears a cut-off relay or a scout that relays | `field` 6402: all eight stations are taken 40 s after the collapse; 9707 had one chain after 70 s. Tower, seed 2: the shards beside the gap commit after 45 s, and had not after 105 s |
+| A search ends at the first link, across two slabs, and that one link carries half of the building | A scout on a floor without replicas takes the nearest planned station, if it hears a cut-off relay or a scout that relays | `field` 6402: all eight stations are taken 40 s after the collapse; 9707 had one chain after 70 s. Tower, seed 2: the shards beside the gap commit after 48 to 57 s, and had not after 105 s |
 | A collapse takes three of eight voters, so one more loss is final. So is a restart beside that | Ten voters, where no two adjacent floors then hold over three | See the next section |
 | Witnesses that die with a member wait for their own, longer timeouts | One late voter has all others asked. From two on, late witnesses are replaced at once | From the loss of a member and two witnesses to their removal, on the test cluster with round trips of 1.5 s: 18.6 s in the mean of six seeds before, and 10.9 s after. No gain if only witnesses die |
-| Each shard repeats its requests to each dead voter, and each packet searches six dead ends | One request per replica in 2 s while it is down, and in 15 s without a route | Half of the requests of one shard. The tower's upper relays fall from 70 to 90% to under 30% within 27 s. **`field` shows little gain:** its stale routes last until the bridge exists |
+| Each shard repeats its requests to each dead voter, and each packet searches six dead ends | One request per replica in 2 s while it is down, and in 15 s without a route | Half of the requests of one shard. About 25 s after the tower's collapse, the relays of the two floors above it are 27 to 39% busy, against 32 to 57%. **`field` shows little gain:** its stale routes last until the bridge exists |
 | The tablet asks a dozen replicas about each silent shard every 8 s, and each answer holds a configuration | One shard a second, and only replicas with a route | By calculation, a quarter of the queries for 30 shards |
-| Low witnesses start the shards of a pack that is only cut off. Such a shard moved only after 30 entries per range, which no scout brought | A landed leader that gains two floors moves at once | Tower, seed 2: three such shards were back 20 to 45 s after the bridge. Before, one was still on floor 0 when the trace ended, 55 s after it |
+| Low witnesses start the shards of a pack that is only cut off. Such a shard moved only after 30 entries per range, which no scout brought | A landed leader that gains two floors moves at once | Tower, seed 2: three such shards were back 20 to 50 s after the bridge. Before, one was still on floor 0 when the trace ended, about 50 s after it |
 
 The third and fourth apply only to swarms of over ten replicas. With five, the third dropped late witnesses without a replacement, and `RevivalSearch(7)` then stalled behind two old disks.
 
@@ -35,7 +35,7 @@ choice of when to replace one or to hand over, since each is an ordinary change 
 
 ## How many voters
 
-A Monte Carlo model placed the voters of 48 shards as the placer does. Besides the two floors, each replica dies with `field`'s rate during a window of 40 or 80 s, and one restarts. A cell is the share of 1,500 missions in which
+A Monte Carlo model, `experiments/voter_counts.py`, places the voters of 48 shards much as the placer does. Besides the two floors, each replica dies with `field`'s rate during a window of 40 or 80 s, and one restarts. A cell is the share of 1,500 missions in which
 some shard has no quorum.
 
 | Voters | Most on two adjacent floors | Floors needed | 40 s | 80 s |
@@ -53,7 +53,20 @@ Shards start with eight as before, since every first start looks like a restart,
 **More voters would gain little.** In the same model, 32 to 43% of the missions lose the last member of a shard: eight shards have two members on the lost floors, and the third must neither die nor restart before its repair.
 Members two floors apart would end that, but every append would then take two hops. So the operator remains necessary on about half of the seeds. `--operator` flies the benchmark with one.
 
-Not built:
+### What ten voters cost
+
+A configuration goes to every voter over several hops, and costs about 10 kB of air. My first version let the two extra witnesses move to any nearer replica, and added them one at a time.
+These are `field`'s building and 48 replicas with six scouts and no faults, until 140 s (seed 5):
+
+| Variant | Configurations | Replication, kB | Link overhead of the replicas, kB | Shards with ten voters at 144 s |
+|---|---|---|---|---|
+| Eight voters | 111 | 1,160 | 4,974 | |
+| Ten, moved freely | 196 | 2,020 | 5,654 | All |
+| **Ten, changed only with other voters, or to complete the count** | 125 | 1,405 | 5,099 | All |
+
+That is about 0.4 MB of the 30 MB that `field` sends.
+
+### Not built
 
 - **The tablet as a tie-breaker.** It lies outside every collapse, but must be named with its incarnation in each shard, across the building, and again after each restart.
 - **The members as tie-breakers.** Half of the voters with two members would be a majority. A restart would then count as a loss in half of the cases that survive it today.
@@ -67,6 +80,17 @@ With nine voters, without the limit of 2 s, and with an operator:
 |---|---|---|
 | `field`, seed 6402 | Not usable by 600 s at f9bb86ab | Usable at 265 s, after six recoveries. The scouts had seen enough at 184 s. Clean audit |
 | Tower, seed 2 | Not usable by 350 s: one shard had no quorum | Usable at 285 s, without a recovery. Floor 10 stood just below its limit from 230 s. Clean audit |
+
+On a50c348e, which has ten freely moved voters, the limit on detours for relays that a search has failed to reach, and other changes. Both audits were clean:
+
+| Seed | Explored, s | Shards committing: half, 90%, last | Usable, s | The operator's recoveries | MB until usable |
+|---|---|---|---|---|---|
+| 6402 | 181 | 90, 174, 194 | 245 | None | 56 |
+| 9707, in which 17 of 48 replicas died on the earlier code | 175 | | 350 | Twelve, of eleven shards, from 211 to 271 s | 93 |
+
+Both seeds were used to find the causes. The changes were not flown one by one at full size.
+
+**Searches, on new seeds, without a failure:** 120 of the consensus search with 12 to 20 replicas on twelve floors (now `TowerSearch`), 160 of its usual mixes, 60 of the recovery search, and six of `--tall`.
 
 ## Tests
 

@@ -81,3 +81,25 @@ def test_unwritten_shard_that_is_led_from_a_distant_floor_moves_to_the_nearest_r
     cluster = Cluster(create_plan(9, placement="across_floors"))
     cluster.land_replicas([(30.0, 2.0, 3.0 * floor) for floor in range(8, -1, -1)])
     cluster.start_all().run_until(lambda: cluster.find_leader() == 9, 40)
+
+
+def test_settled_voters_do_not_change_for_a_nearer_extra_witness():
+    cluster, _ = start_tower(seed=1)
+    configuration = cluster.get_configuration()
+    assert len(configuration.voters) == 10
+    farthest_id = max(list_witness_ids(cluster), key=lambda node_id: get_floor(cluster, node_id))
+    cluster.replicas[farthest_id].position = 300.0, *cluster.replicas[farthest_id].position[1:]
+    cluster.run_for(40)
+    assert cluster.get_configuration() == configuration
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its disk may be old")
+def test_shard_outlasts_a_restart_of_its_last_member_during_the_repair():
+    cluster, writer = start_tower(seed=1)
+    *lost_ids, last_id = cluster.get_configuration().members
+    for node_id in lost_ids:
+        cluster.crash_replica(node_id)
+    cluster.run_for(2)
+    cluster.crash_replica(last_id)
+    cluster.start_replica(last_id)
+    wait_for_acknowledgement(cluster, writer, timeout_s=90)
