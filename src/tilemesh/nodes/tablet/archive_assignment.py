@@ -8,15 +8,12 @@ See journal/runtime/decisions/archive-transport.md.
 
 from collections.abc import Sequence
 from itertools import combinations
-from typing import Final, NamedTuple
+from typing import NamedTuple
 
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.protocol.stations import estimate_distance
 from tilemesh.replication.archive.deadline import COPY_COUNT
 from tilemesh.replication.sharding.placement import plan_shards
-
-_FEED_COST_FACTOR: Final = 4 / 3
-"""Multiplies the distance to the directing tablet's entrance, whose relays carry the feed."""
 
 
 class ArchiveAssignment(NamedTuple):
@@ -32,7 +29,7 @@ class ArchiveAssignment(NamedTuple):
 def assign_archives(
     plan: MissionPlan, node_id: int, tablet_ids: Sequence[int]
 ) -> list[ArchiveAssignment]:
-    """Return one for each shard.
+    """Return one for each shard: the nearest pair, if possible without the directing tablet.
 
     `tablet_ids` are sorted and include `node_id`. They are in contact and can write their archives.
     """
@@ -43,12 +40,9 @@ def assign_archives(
     pairs = list(combinations(tablet_ids, COPY_COUNT))
     pairs = [pair for pair in pairs if positions[pair[0]] == positions[pair[1]]] or pairs
     pairs = [pair for pair in pairs if directing_id not in pair] or pairs
-    factors = {
-        n: _FEED_COST_FACTOR if positions[n] == positions[directing_id] else 1 for n in tablet_ids
-    }
     assignments = []
     for shard, center in enumerate(centers):
-        costs = {n: factors[n] * estimate_distance(plan, center, positions[n]) for n in tablet_ids}
+        costs = {n: estimate_distance(plan, center, positions[n]) for n in tablet_ids}
         _, pair = min((costs[first] + costs[second], (first, second)) for first, second in pairs)
         if node_id not in pair:
             source_ids = tuple(n for n in tablet_ids if n in pair or n < node_id)

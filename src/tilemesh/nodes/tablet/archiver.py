@@ -47,7 +47,7 @@ from tilemesh.replication.archive.messages import (
 from tilemesh.replication.archive.store import Archive
 from tilemesh.replication.checkpoint.history import SiteHistory
 
-_WINDOW_COUNT: Final = 10
+_WINDOW_COUNT: Final = 8
 """Segments in flight, except those of silent shards. More only lengthen the relays' queues."""
 _SPARE_WINDOW_COUNT: Final = 3
 """A request that no acknowledgement waits for is sent only with fewer in flight."""
