@@ -177,6 +177,24 @@ def test_records_restore_the_changes_that_still_hold(monkeypatch, is_repaired):
     assert wiped_log.list_changes(Snapshot(60, {}, status)) == ([] if is_repaired else expected)
 
 
+def test_tablets_in_contact_write_each_change_once_and_slowly():
+    """Each finds the change at another time, and rewrites would fill the entrance's radios."""
+    registers, writer = Registers(), Writer(random.Random(0))
+    first, second = ChangeBackup(LAYOUT), ChangeBackup(LAYOUT)
+    for backup, t in (first, 10.0), (second, 12.0):
+        cells = [ChangedCell(index, next(iter(CellChange)), t) for index in range(200)]
+        backup.add_cells({0: cells[:20], 1: cells})
+    first.write_next_register(20, registers, writer)
+    first.write_next_register(21, registers, writer)
+    assert [write.key[-1] for write in registers.writes.values()] == [1]
+    first.write_next_register(30, registers, writer)
+    expected_writes = dict(registers.writes)
+    assert len(expected_writes) == 2
+    second.read_registers(registers)
+    second.write_next_register(40, registers, writer)
+    assert registers.writes == expected_writes
+
+
 def test_backup_takes_no_face_at_the_border_of_its_search_for_a_hole():
     """The search around tile 0 has the slab's lower face in tile 1, and not its upper one."""
     backup = ChangeBackup(replace(LAYOUT, grid=TileGrid((0, 0, 0), (1, 1, 3))))

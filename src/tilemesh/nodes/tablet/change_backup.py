@@ -1,9 +1,13 @@
 """Keeps the cells of each announced change in the replicated registers, since no shard has them.
 
 A tile's register holds each cell's latest change, and its siblings merge by that rule.
+
+Tablets in contact find the same changes, and so each has a copy. They then write slowly, since the
+registers precede the map's corrections on the air, and every write reaches all holders and tablets.
 """
 
 import itertools
+import math
 import zlib
 from collections import Counter, defaultdict
 from collections.abc import Mapping
@@ -15,10 +19,12 @@ import msgspec
 from tilemesh.model.field.views import TileView
 from tilemesh.nodes.tablet.cell_history import CellHistory
 from tilemesh.nodes.tablet.changes import find_changes
-from tilemesh.nodes.tablet.store import ChangedCell, MapLayout
+from tilemesh.nodes.tablet.store import CellChange, ChangedCell, MapLayout
 from tilemesh.replication.registers.writes import Namespace, Registers, Writer
 
 _TILE_BYTES: Final = 4
+_SHARED_BYTES_PER_S: Final = 150.0
+_SCAN_INTERVAL_S: Final = 1.0
 
 
 class ChangeBackup:
@@ -33,6 +39,7 @@ class ChangeBackup:
         self._merged_ids: set[bytes] = set()
         self._stored_cells: dict[int, list[ChangedCell]] = {}
         """By tile, the cells that its register holds."""
+        self._write_at = -math.inf
 
     def has_history(self, tile: int) -> bool:
         return tile in self._histories
@@ -77,15 +84,36 @@ class ChangeBackup:
         """Call `read_registers` first, since a write supersedes the tile's siblings."""
         for tile, cells in self.changed_cells.items():
             if cells != self._stored_cells.get(tile):
-                key = Namespace.CHANGED_CELLS.create_key(tile.to_bytes(_TILE_BYTES))
-                writer.write_value(registers, key, zlib.compress(msgspec.msgpack.encode(cells)))
-                self._stored_cells[tile] = cells
+                self._write_register(tile, registers, writer)
+
+    def write_next_register(self, now: float, registers: Registers, writer: Writer) -> None:
+        """As `write_registers`, at a low rate, and only if more than the cells' times differs."""
+        if now < self._write_at:
+            return
+        self._write_at = now + _SCAN_INTERVAL_S
+        counts = {
+            tile: len(_list_changes(cells) - _list_changes(self._stored_cells.get(tile, [])))
+            for tile, cells in self.changed_cells.items()
+        }
+        if any(counts.values()):
+            size_bytes = self._write_register(
+                max(counts, key=counts.__getitem__), registers, writer
+            )
+            self._write_at = now + size_bytes / _SHARED_BYTES_PER_S
 
     def add_cells(self, tile_cells: Mapping[int, list[ChangedCell]]) -> None:
         for tile, cells in tile_cells.items():
             held_cells = self.changed_cells.get(tile, [])
             if (merged_cells := _merge_cells(cells, held_cells)) != held_cells:
                 self.changed_cells = self.changed_cells | {tile: merged_cells}
+
+    def _write_register(self, tile: int, registers: Registers, writer: Writer) -> int:
+        """Return the size of the value."""
+        self._stored_cells[tile] = cells = self.changed_cells[tile]
+        value = zlib.compress(msgspec.msgpack.encode(cells))
+        key = Namespace.CHANGED_CELLS.create_key(tile.to_bytes(_TILE_BYTES))
+        writer.write_value(registers, key, value)
+        return len(value)
 
     def _list_nearby_tiles(self, tile: int) -> list[int]:
         grid = self._layout.grid
@@ -95,6 +123,10 @@ class ChangeBackup:
         )
         tiles = itertools.starmap(grid.get_tile_id, itertools.product(*ranges))
         return list(filter(self.has_history, tiles))
+
+
+def _list_changes(cells: list[ChangedCell]) -> set[tuple[int, CellChange]]:
+    return {(cell.cell_index, cell.change) for cell in cells}
 
 
 def _merge_cells(first: list[ChangedCell], second: list[ChangedCell]) -> list[ChangedCell]:

@@ -288,7 +288,10 @@ class Tablet(MeshNode):
         state = self.operator_state
         self._changes.read_registers(state.client.registers)
         if state.has_read_all:  # Otherwise it would repeat what the holders have.
-            self._changes.write_registers(state.client.registers, state.writer)
+            if not self._copier.list_connected_tablets():
+                self._changes.write_registers(state.client.registers, state.writer)
+            elif self._is_directing or self._feed.has_spare_air_time:
+                self._changes.write_next_register(now, state.client.registers, state.writer)
             self._people.exchange_numbers(
                 now, state.client, state.writer, is_directing=self._is_directing
             )

@@ -345,7 +345,8 @@ class RegisterClient:
         missing_count = len(missing_ids)
         if not (session.is_listed and reply.can_store):
             missing_ids = []
-        elif idle_s < _DERIVED_PAGE_INTERVAL_S:
+        elif idle_s < _DERIVED_PAGE_INTERVAL_S or session.requested_at < self.fetched_at:
+            # The author of a write that was fetched since then has probably sent it here too.
             missing_ids = list(filter(is_operator_state, missing_ids))
         page = take_page(self.registers.writes[write_id] for write_id in missing_ids)
         session.has_full_request = len(page) == missing_count
