@@ -1,7 +1,7 @@
 """Fetches every shard's log into the tablet's archive, before the drones' radios stop.
 
 The tablet asks, so it alone sets the load: a window of segments is in flight, the oldest entries
-first. Acknowledgements wait for the primary tablets, which therefore fetch from the launch on. The
+first. Acknowledgements wait for a shard's primary tablets, which fetch from the launch on. The
 others copy from a tablet, in spare air time or after half of the radio time; see
 `archive_assignment`.
 
@@ -276,9 +276,8 @@ class Archiver:
             if segment.end.index >= reply.last_index:
                 progress.peer_heard_at = now
             if segment.entries and progress.assignment.is_primary:
-                self._send_confirmation(
-                    now, self._directory.get_route(segment.shard).target, segment.shard
-                )
+                leader_id = self._directory.get_route(segment.shard).target
+                self._send_confirmation(now, leader_id, segment.shard)
             return
         progress.peer_miss_count = 0
         progress.source_id = self._choose_source(source, reply) if segment.entries else None
@@ -379,7 +378,9 @@ class Archiver:
             return now >= max(progress.retries.due_at, progress.requested_at + timeout_s)
         if progress.awaits_peer:
             delay_s = min(_COPY_DELAY_S, _COPY_DELAY_FRACTION * (compute_closing_time(plan) - now))
-            if progress.assignment.is_primary and self._is_noticed(now, shard):
+            # The leader counts on an archive that this tablet has lost, or the map waits for it.
+            has_loss = progress.backlog and progress.backlog.archived_index > progress.end.index
+            if progress.assignment.is_primary and (has_loss or self._is_noticed(now, shard)):
                 delay_s = min(delay_s, _NOTICE_LIFETIME_S)
             return now >= max(progress.behind_at, progress.peer_heard_at) + delay_s
         if progress.source_id is not None and self._is_noticed(now, shard):
@@ -420,10 +421,8 @@ class Archiver:
         """A forwarded one counts too, so that a slow peer slows the requests."""
         count = 0
         for shard, progress in self._shards.items():
-            expects_entries = progress.is_behind and (
-                shard in self._led_shards or progress.retries.attempt_count == 1
-            )
-            if progress.request_id is not None and expects_entries:
+            expects_reply = shard in self._led_shards or progress.retries.attempt_count == 1
+            if progress.request_id is not None and expects_reply and not self._is_final(shard):
                 count += not self._is_due(now, shard)
             if progress.forwarded_packet:
                 count += self._context.mesh.is_queued(*progress.forwarded_packet)
