@@ -409,12 +409,12 @@ class Archiver:
     def _rank_request(self, now: float, shard: int) -> tuple[bool, bool, bool, float]:
         """First come entries that the map waits for, and last those that a peer may fetch."""
         progress = self._shards[shard]
-        is_first_attempt = progress.is_behind and progress.request_id is None
+        is_silent = progress.request_id is not None and shard not in self._led_shards
         return (
             not progress.assignment.is_primary,
             progress.awaits_peer,
             not self._is_noticed(now, shard),
-            progress.behind_at if is_first_attempt else progress.requested_at,
+            progress.behind_at if progress.is_behind and not is_silent else progress.requested_at,
         )
 
     def _count_segments_in_flight(self, now: float) -> int:
