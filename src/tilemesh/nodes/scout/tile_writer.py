@@ -82,6 +82,8 @@ class _Write(Generic[_Delta]):
     is_payload_sent: bool = False
     is_committed: bool = False
     """The shard has applied the delta, and has withheld the acknowledgement."""
+    committed_s: float = math.inf
+    """When the scout learned that."""
     withdrawal_epoch: int = 0
     """If positive, the delta is withdrawn, and outcomes of earlier epochs are void."""
     busy_s: float = math.inf
@@ -554,7 +556,7 @@ class TileWriter(ABC, Generic[_Delta]):
         self._reader.record_version(write.tile, outcome.version)
         is_applied = outcome.status == Status.APPLIED or outcome.status.is_withheld
         if delta and is_applied and not write.is_committed:
-            write.is_committed = True
+            write.is_committed, write.committed_s = True, now
             self._record_commit(delta, outcome.version)
         if delta and outcome.status == Status.UNARCHIVED and delta.evidence_bytes:
             self._release_evidence(delta)  # If the radios stop first, this scout's does too.

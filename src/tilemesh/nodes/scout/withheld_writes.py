@@ -5,9 +5,10 @@ Once a query is answered with an acknowledgement, all of them are due. Short of 
 keeps only what names them.
 """
 
+import bisect
 import math
 from array import array
-from typing import Final, Generic, NamedTuple, TypeVar
+from typing import Final, Generic, NamedTuple, Protocol, TypeVar
 
 _MIN_QUERY_INTERVAL_S: Final = 4.0
 _ARCHIVE_QUERY_INTERVAL_S: Final = 20.0
@@ -16,7 +17,12 @@ _MAX_QUERY_INTERVAL_S: Final = 30.0
 _QUERY_INTERVAL_FRACTION: Final = 0.5
 """Of the time for which the shard has acknowledged nothing."""
 
-_Write = TypeVar("_Write")
+
+class _CommittedWrite(Protocol):
+    committed_s: float
+
+
+_Write = TypeVar("_Write", bound=_CommittedWrite)
 
 
 class PackedDelta(NamedTuple):
@@ -34,6 +40,7 @@ class WithheldWrites(Generic[_Write]):
         """From `closing_s` on, little radio time is left, and nothing else needs it."""
         self._closing_s = closing_s
         self.writes: list[_Write] = []
+        """In the order of their commits, which is that of their acknowledgements."""
         self._packed_fields = array("I")
         self._withheld_at = now
         self.query_at = math.inf
@@ -60,7 +67,7 @@ class WithheldWrites(Generic[_Write]):
 
     def add_write(self, now: float, write: _Write) -> None:
         """A new delta postpones no query: a tablet may have archived the earlier ones."""
-        self.writes.append(write)
+        bisect.insort(self.writes, write, key=lambda item: item.committed_s)
         if now < self.query_at < math.inf:
             return
         self.query_at = self._compute_query_time(now)
