@@ -1,5 +1,8 @@
 import os
 import signal
+import subprocess
+import sys
+import tempfile
 
 import hypothesis
 import pytest
@@ -26,6 +29,7 @@ hypothesis.settings.register_profile(
 )
 hypothesis.settings.load_profile("reproducible")
 
+FRESH_PROCESS_VARIABLE = "TILEMESH_TEST_IS_IN_FRESH_PROCESS"
 LONG_TEST_PREFIXES = (
     "tests/adapters/test_mujoco.py",
     "tests/adapters/test_node_command.py",
@@ -62,8 +66,27 @@ def pytest_collection_modifyitems(items):
 
 
 def pytest_configure(config):
-    """The hooks of this file would miss session-scoped fixtures."""
-    config.pluginmanager.register(seeding)
+    config.pluginmanager.register(seeding)  # Hooks in this file would miss session-scoped fixtures.
+    config.addinivalue_line("markers", "fresh_process: run the test in an interpreter of its own")
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_pyfunc_call(pyfuncitem):
+    """`tracemalloc` also counts what earlier tests decide: first calls, and their threads."""
+    if not pyfuncitem.get_closest_marker("fresh_process") or FRESH_PROCESS_VARIABLE in os.environ:
+        return None
+    config = pyfuncitem.config
+    with tempfile.TemporaryDirectory() as directory:
+        options = "--quiet", "--runxfail", "-p", "no:cacheprovider", f"--basetemp={directory}/test"
+        result = subprocess.run(
+            [sys.executable, "-m", "pytest", *options, pyfuncitem.nodeid],
+            cwd=config.rootpath,
+            env=os.environ | {FRESH_PROCESS_VARIABLE: "1"},
+            capture_output=True,
+            text=True,
+        )
+    assert result.returncode == 0, result.stdout + result.stderr
+    return True
 
 
 @pytest.fixture(scope="session", autouse=True)

@@ -3,6 +3,7 @@
 import itertools
 import math
 import random
+import sys
 import tracemalloc
 from dataclasses import replace
 
@@ -136,6 +137,7 @@ def test_floor_as_warm_as_a_body_is_not_searched():
     assert approach_boxes([], ambient_c=30.0) == ([], {})
 
 
+@pytest.mark.fresh_process
 def test_detector_accounts_for_its_memory_and_operations():
     boxes = [
         ((x, y, 0), (x + 0.4, y + 0.5, 0.3), 30, RED)
@@ -148,6 +150,7 @@ def test_detector_accounts_for_its_memory_and_operations():
         detector = PersonDetector(ROOM_GRID, 5, counts.append)
         for index, frame in enumerate(frames):
             detector.add_frame(index, frame)
+            sys._clear_type_cache()  # It keeps the names that Numba's dispatch looks up.
         counted_bytes, peak_bytes = detector.nbytes, tracemalloc.get_traced_memory()[1]
         held_bytes = tracemalloc.get_traced_memory()[0]
         del detector

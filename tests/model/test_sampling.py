@@ -117,6 +117,7 @@ def test_frame_outside_the_grid_is_ignored(coordinate):
     assert counts == (0, 0, [], ())
 
 
+@pytest.mark.fresh_process
 def test_store_accounts_for_its_memory_and_forgets_old_tiles():
     load_kernels()
     frames, tile_count = render_frames(ROOM, POSITIONS[:1], frame_count=2), 256
@@ -135,6 +136,7 @@ def test_store_accounts_for_its_memory_and_forgets_old_tiles():
     assert traced_bytes < 1.05 * store.nbytes < 420_000
 
 
+@pytest.mark.fresh_process
 def test_calls_stay_within_the_working_memory():
     load_kernels()
     model, store = SceneModel(), SampleStore(GRID, keep_redundant=True)

@@ -54,6 +54,7 @@ def create_hotspot_testbed():
     return MeshTestbed([(0.0, 0.0, 0.0), (5.0, 0.0, 0.0)], 200, lambda *_: (1.0, 1.0, 1.0))
 
 
+@pytest.mark.fresh_process
 @pytest.mark.parametrize(
     ("create_testbed", "node_ids"),
     [

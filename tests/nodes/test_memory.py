@@ -96,6 +96,7 @@ class TracedScout:
         return counts
 
 
+@pytest.mark.fresh_process
 @pytest.mark.parametrize("send_redundant", [False, True])
 def test_scout_accounts_for_a_full_outbox_and_its_return(world, send_redundant):
     """The flight's samples fit into the memory only if they are packed."""
@@ -108,6 +109,7 @@ def test_scout_accounts_for_a_full_outbox_and_its_return(world, send_redundant):
     assert scout.count_samples()["shed"] == 0
 
 
+@pytest.mark.fresh_process
 @pytest.mark.parametrize("send_redundant", [False, True])
 def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world, send_redundant):
     scout = TracedScout(world, 300, send_redundant=send_redundant, memory_bytes=850_000)
@@ -120,6 +122,7 @@ def test_scout_without_a_link_sheds_samples_to_stay_within_its_memory(world, sen
     scout.reconnect()
 
 
+@pytest.mark.fresh_process
 def test_scout_accounts_for_its_texels_and_their_training():
     sensor = ("sensor.width=64", "sensor.height=48", "building.textures=true")
     world = build_small_world(*LARGE_FLOORS, *sensor, "swarm.drones=5", "duration_s=900")
@@ -132,6 +135,7 @@ def test_scout_accounts_for_its_texels_and_their_training():
     assert len(scout.node._appearance.store.trained_tiles) > 10
 
 
+@pytest.mark.fresh_process
 @pytest.mark.parametrize("is_small", [False, True])
 def test_verified_scout_accounts_for_its_floor_evidence(world, monkeypatch, is_small):
     """A large site's floor is verified only on request, or once its map has stopped growing."""
@@ -144,6 +148,7 @@ def test_verified_scout_accounts_for_its_floor_evidence(world, monkeypatch, is_s
     assert scout.node._sightings._tiles
 
 
+@pytest.mark.fresh_process
 def test_feed_state_of_a_large_shard_is_small_and_accounted_for():
     """All of a third of 12,288 tiles are held, changed again, and in the priority region."""
     tiles = tuple(range(8192, 12_288))
@@ -184,6 +189,7 @@ def test_feed_cache_of_a_large_map_leaves_room_for_the_queues(start_swarm):
         assert swarm.simulator.hosts[node_id].counters.peak_memory_bytes < memory_bytes - 60_000
 
 
+@pytest.mark.fresh_process
 def test_replica_accounts_for_its_shards_and_the_feed(start_swarm):
     """Only the last seconds are traced: the replica restarts, and feeds a wiped tablet."""
     swarm = start_swarm(*LARGE_FLOORS, "radio.range_m=200", "swarm.drones=11", "duration_s=50")
@@ -238,6 +244,7 @@ def measure_freed_bytes(owner, attribute):
     return traced_bytes - tracemalloc.get_traced_memory()[0]
 
 
+@pytest.mark.fresh_process
 def test_scout_accounts_for_its_reports_and_searched_floor(monkeypatch):
     monkeypatch.setattr(PersonSearch, "_is_verified", True)  # The test platform never moves.
     world = build_small_world(*LARGE_FLOORS, *THERMAL_OVERRIDES, "swarm.drones=5", "duration_s=900")

@@ -1,6 +1,8 @@
 import gc
 import tracemalloc
 
+import pytest
+
 from testbed.replication.clients import Client, Writer
 from testbed.replication.cluster import start_cluster
 from testbed.replication.fakes import FakeState, FakeView
@@ -8,6 +10,7 @@ from tilemesh.protocol.messages import Quality, ReadRequest, Release, ViewId
 from tilemesh.replication import service
 
 
+@pytest.mark.fresh_process
 def test_accounting_covers_full_queues_and_caches(monkeypatch):
     """The fake states are tiny, so the overhead of each cache entry decides."""
     monkeypatch.setattr(FakeState, "nbytes", 200)
@@ -34,6 +37,7 @@ def test_accounting_covers_full_queues_and_caches(monkeypatch):
     assert accounted_bytes < 900_000
 
 
+@pytest.mark.fresh_process
 def test_accounting_covers_the_requests_of_issued_grants():
     cluster = start_cluster()
     leader, client = cluster.find_leader(), Client(cluster)

@@ -70,6 +70,7 @@ def test_difference_costs_only_the_changed_blocks():
     assert sizes[0] < sizes[1] / 10
 
 
+@pytest.mark.fresh_process
 def test_fullest_tile_fits_a_message_and_the_working_memory():
     random = np.random.default_rng(0)
     state = create_geometry(random, 600)

@@ -81,6 +81,7 @@ def test_a_shard_spans_floors_only_in_an_earlier_plan(has_floor_shards, max_floo
     assert max(floor_counts) == max_floor_count
 
 
+@pytest.mark.fresh_process
 def test_placement_is_compact_and_its_size_is_accounted_for():
     plan = create_tower_plan(12, 200, 32)
     plan_shards(create_plan())

@@ -275,6 +275,7 @@ def test_completed_rebuild_is_not_repeated(tmp_path):
     assert store.read_shard_record(disk.database, 0).copy_id == copy_id != 0
 
 
+@pytest.mark.fresh_process
 def test_long_log_is_rebuilt_in_steps_and_in_little_memory(tmp_path):
     cluster, entries = start_isolated(path := tmp_path / "node.sqlite", create_image())
     disk, entry = (

@@ -31,7 +31,7 @@ from tilemesh.replication.sharding.voter_ranking import count_host_excess, excee
 LOCAL_DISTANCE: Final = 0.4
 """The leadership moves at once to a replica this near to the shard's centre."""
 
-_OBJECT_BYTES: Final = 1500
+_OBJECT_BYTES: Final = 1550
 
 
 class _Table:
