@@ -54,10 +54,10 @@ Rows are cumulative, and also have the other changes of their day. The mean is t
 
 | Code | Mean at 220 s | At 420 s | Usable |
 |---|---|---|---|
-| Before | About 17% | 30% | Not by 1,200 s |
-| Links on demand, earlier link failures, costlier long links, writes at 90 m² s per kB | 30% | | Stopped at 240 s |
-| Later timeouts of consensus, rarer gossip and swaths, a price of 120 | 34% | | Stopped at 310 s. Seven upper shards had not started at 208 s |
-| Messages live for 30 s; windows of 70 frames, not 220 (a50c348e) | 35% | 55% | Not by 1,200 s, with three floors under 90% |
+| Before | 14% | 28% | Not by 1,200 s |
+| Links on demand, earlier link failures, costlier long links, writes at 90 m² s per kB | 31% | | Stopped at 240 s |
+| Later timeouts of consensus, rarer gossip and swaths, a price of 120 | 33% | | Stopped at 310 s. Seven upper shards had not started at 208 s |
+| Messages live for 30 s; windows of 70 frames, not 220 (a50c348e) | 31% | 55% | Not by 1,200 s, with three floors under 90% |
 | A price of 300, and half that at low memory, not a quarter | 34% | 72% | 760 s |
 
 
