@@ -15,6 +15,7 @@ which ordinary surface reaches. Twenty false candidates were such patches, of 23
 | **6, and that limit** | 1 | 144 | 4 |
 
 These data chose the margin. Of 200 solid people among rubble, one pass finds 192, as before.
+The same seed, flown again for 600 s instead of 206, listed all 24 figures, 11 s late at the p90, and 8 false candidates. That is still over the limit, and they were not classified.
 
 **A twin in the other direction.** The figure that the margin lost had been listed only by a faint view. Its good views were rejected, because one earlier view of three pixels at a grazing angle had an area of 3.3 m².
 A view of under four pixels can no longer exceed the limit on area.

@@ -61,11 +61,28 @@ plus what has arrived since its predecessor. That is the old value while the bac
 | The model's last and mean floor, seed 1 | 334; 324 s | 328; 320 s |
 | Seed 2 | 322; 315 s | 322; 314 s |
 
+## At full size
+
+These runs are of a50c348e, which has the second view for markings and other changes to the mesh and the shards, but not the next batch's gain. So they are no ablation.
+
+| Mission, seed | Usable; explored, s | At f9bb86ab | Floors explored: half, 90%, last | Floors usable | On the scout; acknowledged; to the tablet, median s |
+|---|---|---|---|---|---|
+| `field-1000`, 9621 | 325; 259 | 350; 259 | 245, 256, 259 | 320, 325, 325 | 18; 1.8; 13, against 26 |
+| Five floors of that size with 520 drones, 7101 | 200; 173 | Not flown | 173, 173, 173 | 195, 200, 200 | 12; 2.5; 4.4 |
+| `field`, 5102 | 165; 142 | 170; 150 | | | |
+| `field`, 5101 | 205; 154 | 175; 150 | 129, 152, 154 | 155, 200, 205 | 14; 3.4; 5.2 |
+| `field` with `sensor.thermal`, 9702 | 175; 139 | 175; 144 | | | |
+
+**Signs come later on a congested site.** 30 s after `field-1000` was usable, 19% of its targets were legible, and 79% on the five floors; we have no earlier figure for either. Seed 9702 was legible at 205 s.
+At 600 s it had 15.8 dB of the 22.1 that a detailed map needs. Nothing here addressed [that](colour-on-large-sites.md). From 175 to 600 s, bases took 38 MB of air and views 8.6 MB.
+
+On the five floors, some writes still waited for their copies to spread from 62 to 196 s, and the acknowledgements' p99 was 49 s. We did not trace that.
+
 ## What did not work
 
 | On the model | Result |
 |---|---|
-| A budget of up to twice the limit while batches wait over 4 s on the leaders (`experiments/backlog_budget.patch`) | 320; 314 s and 319; 311 s. But the overload test's p90 rose to 16 s |
+| A budget of up to twice the limit while batches wait over 4 s on the leaders (`experiments/backlog_budget.patch`) | 320; 314 s and 319; 311 s. But the overload test's p90 rose to 16 s, and `field-1000` 9621 took 330 s, with a median view delay of 23 s against 15 |
 | The same, raised only while the mean delay is under 2 s | 326; 319 s and 321; 315 s, and 11 to 12 s in that test |
 | A budget that integrates the delay, with three scales of the local factor | It winds up: prices of 5,000 to 15,000, and 3 to 5.5 kB/s at 260 s |
 | A relay's quota of 900 bytes for each neighbour's views, not 4,500 | The same queues of 20 to 30 s |
