@@ -34,9 +34,11 @@ Tiles, sampling, merging, coding and appearance.
 | [fallen-slab-counted-as-the-floor](bugs/fallen-slab-counted-as-the-floor.md) | A slab of up to about 0.25 m that falls on mapped floor is not mapped (open) |
 | [fine-gratings-read-as-holes](bugs/fine-gratings-read-as-holes.md) | A walkable steel grating reads as a hole (open) |
 | [full-tile-dropped-surface](bugs/full-tile-dropped-surface.md) | A full tile dropped acknowledged surface |
+| [grating-hid-behind-its-own-noise](bugs/grating-hid-behind-its-own-noise.md) | A grating of deep bars hid behind the estimated noise |
 | [late-retraction-stopped-replicas](bugs/late-retraction-stopped-replicas.md) | A valid delta with a late retraction raised an error in each replica that applied it |
+| [lukewarm-clutter-was-listed](bugs/lukewarm-clutter-was-listed.md) | Lukewarm clutter was listed as people |
 | [merged-view-and-backlog-lose-rubble](bugs/merged-view-and-backlog-lose-rubble.md) | After a recovery, a merged view and a backlog removed each other's rubble |
-| [noisy-depth-turns-floor-red](bugs/noisy-depth-turns-floor-red.md) | With 2% of depth noise, sound floor is red |
+| [noisy-depth-turned-floor-red](bugs/noisy-depth-turned-floor-red.md) | With 2% of depth noise, most sound floor was red |
 | [open-grids-became-floor](bugs/open-grids-became-floor.md) | Holes under an open grid of bars became floor |
 | [outliers-passed-for-bars](bugs/outliers-passed-for-bars.md) | Outliers passed for bars, and accumulated over an incident |
 | [single-patch-hole-stayed-closed](bugs/single-patch-hole-stayed-closed.md) | A new hole that contained only one whole patch stayed closed after a late read |

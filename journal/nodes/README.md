@@ -23,6 +23,9 @@ Write schedules, the feed and air time.
 | [coverage-broadcasts](decisions/coverage-broadcasts.md) | Leaders broadcast what is mapped, so that scouts read less; why a lower price is slower |
 | [colour-on-large-sites](decisions/colour-on-large-sites.md) | Why `field` is not detailed: the roofline, the scouts' memory, and a pause on the ground that was not kept |
 | [transit-evidence](decisions/transit-evidence.md) | Shed evidence from transit before it forces writes |
+| [draining-a-backlog](decisions/draining-a-backlog.md) | A backlog of 1.5 MB, drained in 90 s: neither is reached |
+| [feed-at-its-limit](decisions/feed-at-its-limit.md) | The feed at its limit |
+| [return-from-an-outage](decisions/return-from-an-outage.md) | The return from a partition: what the map lacks goes first |
 
 ## Bugs
 
@@ -55,6 +58,9 @@ Write schedules, the feed and air time.
 | [restart-without-tablet-or-map](bugs/restart-without-tablet-or-map.md) | Without the tablet, a scout that restarts in unmapped space writes nothing (open) |
 | [restarted-drones-took-off-against-land](bugs/restarted-drones-took-off-against-land.md) | Restarted drones took off against the order to land |
 | [restored-delta-closes-a-hole-of-the-merged-view](bugs/restored-delta-closes-a-hole-of-the-merged-view.md) | A returning replica restored a fallen slab over a hole that the tablet showed |
+| [returned-shards-waited-for-colour](bugs/returned-shards-waited-for-colour.md) | Shards that returned from a partition waited for a timeout and for colour |
+| [returning-evidence-waited-for-minutes](bugs/returning-evidence-waited-for-minutes.md) | What returns from a five-minute outage waits for minutes |
+| [scout-memory-omitted-library-caches](bugs/scout-memory-omitted-library-caches.md) | A scout's memory omitted the libraries' caches |
 | [second-epoch-freezes-the-tablets-view-merge](bugs/second-epoch-freezes-the-tablets-view-merge.md) | A second epoch during the tablet's view merge froze those tiles on the tablet |
 | [signs-never-reached-the-tablet](bugs/signs-never-reached-the-tablet.md) | Signs, people and colour were missing even from a drained run |
 | [silent-upper-shards](bugs/silent-upper-shards.md) | The tablet lost contact with upper shards that had a leader |

@@ -24,6 +24,8 @@ Consensus, placement, storage and recovery.
 | [withheld-acknowledgements](decisions/withheld-acknowledgements.md) | Commit at once, and acknowledge only after the spread or a tablet's archive |
 | [failover-rounds](decisions/failover-rounds.md) | Commit on two copies during a slow repair, and supersede a pending seal |
 | [two-old-disks](decisions/two-old-disks.md) | A quorum allows for two old disks while a replica is silent |
+| [limits-of-a-recovery](decisions/limits-of-a-recovery.md) | Why three promises hold only per epoch after a recovery |
+| [lost-floors](decisions/lost-floors.md) | Two lost floors: refill the stations, add voters, and stop asking the dead |
 
 ## Bugs
 
@@ -33,10 +35,12 @@ Consensus, placement, storage and recovery.
 | [archive-omitted-a-corrupt-entry](bugs/archive-omitted-a-corrupt-entry.md) | An archive omitted a corrupt entry, and its log's later deltas were never restored |
 | [archived-copy-miscounted](bugs/archived-copy-miscounted.md) | A leader relied on an archive that lacked the delta |
 | [beacons-and-replies-disagreed-on-a-floor](bugs/beacons-and-replies-disagreed-on-a-floor.md) | A shard withheld its acknowledgements for the whole mission |
+| [collapse-took-a-version-that-was-read](bugs/collapse-took-a-version-that-was-read.md) | One collapse took a version that a reader had seen |
 | [concurrent-recoveries](bugs/concurrent-recoveries.md) | Recoveries on two hosts at once discarded the shard's whole log |
 | [corrupt-entry-drops-log](bugs/corrupt-entry-drops-log.md) | One corrupt log record made a replica delete all later ones |
 | [damaged-member-with-the-longest-log](bugs/damaged-member-with-the-longest-log.md) | A rebuilt member with the longest log blocked every election |
 | [damaged-record-beside-one-member](bugs/damaged-record-beside-one-member.md) | With two members, one damaged shard record stopped the shard for good |
+| [earlier-release-lost-damaged-entries](bugs/earlier-release-lost-damaged-entries.md) | The upgrade of a disk dropped the parity that could have rebuilt its entries |
 | [elections-outlasted-their-timeouts](bugs/elections-outlasted-their-timeouts.md) | Upper shards abandoned each election before it could finish |
 | [failed-disk-in-idle-shard](bugs/failed-disk-in-idle-shard.md) | A member whose disk had failed stayed in sync in an idle shard |
 | [failed-disk-stalled-its-shards](bugs/failed-disk-stalled-its-shards.md) | A member with a failed disk stalled its shards for over 30 s |
@@ -71,6 +75,7 @@ Consensus, placement, storage and recovery.
 | [salvaged-log-committed-its-end](bugs/salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-ended-out-of-contact](bugs/scout-ended-out-of-contact.md) | An exploring scout was out of contact when its sensor stopped, and never delivered |
 | [searches-excused-stalls](bugs/searches-excused-stalls.md) | The fault searches excused stalls, and omitted the faults behind the worst bugs |
+| [two-lost-floors-left-the-map-unusable](bugs/two-lost-floors-left-the-map-unusable.md) | After two floors were destroyed, the map never became usable |
 | [two-old-disks-elected-a-short-log](bugs/two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
 | [uncommitted-delta-was-restored-after-its-refusal](bugs/uncommitted-delta-was-restored-after-its-refusal.md) | An uncommitted delta was refused as stale, and restored after a recovery |
 | [unverified-wal](bugs/unverified-wal.md) | Damage outside the records accumulated unnoticed |

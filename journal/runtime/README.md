@@ -18,6 +18,7 @@ Drivers, hosts, clocks and commands.
 | [thousand-processes](decisions/thousand-processes.md) | `field-1000` as 1,001 processes, on one host and on eight |
 | [atomic-sorties](decisions/atomic-sorties.md) | One rename commits a sortie |
 | [manifest](decisions/manifest.md) | A manifest says what a checkpoint includes, and travels with the plan |
+| [archive-transport](decisions/archive-transport.md) | Getting every log to two tablets while the map grows |
 
 ## Bugs
 
@@ -61,6 +62,7 @@ Drivers, hosts, clocks and commands.
 | [flipped-digit-skipped-the-mission](bugs/flipped-digit-skipped-the-mission.md) | One flipped digit in a telemetry file could skip the mission |
 | [flipped-telemetry-blocked-a-host](bugs/flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [foreign-radio-frame](bugs/foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
+| [handover-dropped-samples](bugs/handover-dropped-samples.md) | Joined scouts dropped what they had seen while no log was open |
 | [hardware-drain](bugs/hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [history-behind-a-killed-simulation](bugs/history-behind-a-killed-simulation.md) | After a killed simulation, the audit reported invented deltas |
 | [host-crashed-beside-another-sortie](bugs/host-crashed-beside-another-sortie.md) | A host crashed beside one that had the earlier plan |
@@ -86,6 +88,7 @@ Drivers, hosts, clocks and commands.
 | [operator-commands-hid-failures](bugs/operator-commands-hid-failures.md) | `plan`, `recover` and `collect` hid four failures |
 | [page-address-after-restart](bugs/page-address-after-restart.md) | A restart of the tablet's host locked out every client |
 | [paused-node-outlived-its-host](bugs/paused-node-outlived-its-host.md) | A paused node outlived its killed host in a container |
+| [plans-had-no-checksum](bugs/plans-had-no-checksum.md) | A flipped bit in a plan or a launch record was read as a valid value |
 | [pose-errors-add-up-over-sorties](bugs/pose-errors-add-up-over-sorties.md) | Pose errors add up after about 20 sorties (open) |
 | [power-cut-emptied-telemetry](bugs/power-cut-emptied-telemetry.md) | A real power cut made a run impossible to audit |
 | [power-cut-ended-the-salvage](bugs/power-cut-ended-the-salvage.md) | A power cut during the salvage of a damaged database lost its whole log |

@@ -34,11 +34,13 @@ Plans, routes, markers, the page and exports.
 | [cached-plan-stood-for-a-lost-version](bugs/cached-plan-stood-for-a-lost-version.md) | After a wipe, the page drew an announced collapse as floor, from a cached plan |
 | [changes-starved-marker-copies](bugs/changes-starved-marker-copies.md) | After a large collapse, new markers got no copy for over a minute, and a wipe lost them |
 | [changes-were-doubled-and-misdated](bugs/changes-were-doubled-and-misdated.md) | Changes were doubled, misdated, missing or false |
+| [clear-removed-an-unseen-region](bugs/clear-removed-an-unseen-region.md) | Undo and Clear removed another operator's priority region |
 | [coauthor-signed-the-opposite](bugs/coauthor-signed-the-opposite.md) | A death notice was signed by the doctor who had written "alive" |
 | [collapse-ended-the-saving-of-markers](bugs/collapse-ended-the-saving-of-markers.md) | One collapse ended the saving of markers |
 | [collapsed-deck-turned-white](bugs/collapsed-deck-turned-white.md) | A mezzanine that collapsed turned white on the page |
 | [collect-ignored-marker-copies](bugs/collect-ignored-marker-copies.md) | `collect` omitted a victim that all replicas held |
 | [complete-before-the-wing](bugs/complete-before-the-wing.md) | A floor was Complete while a wing, or half of its one room, was unmapped |
+| [complete-floor-with-a-gap](bugs/complete-floor-with-a-gap.md) | A floor was Complete with a gap in its surface |
 | [complete-with-a-sealed-flat](bugs/complete-with-a-sealed-flat.md) | A storey was Complete with one of its two flats unexplored |
 | [conclusions-from-a-forgotten-past](bugs/conclusions-from-a-forgotten-past.md) | A wiped tablet drew conclusions from what it had forgotten |
 | [concurrent-marker-edits](bugs/concurrent-marker-edits.md) | With two tablets, an earlier edit erased a later one, and two markers shared a number |
@@ -94,17 +96,20 @@ Plans, routes, markers, the page and exports.
 | [map-against-true-mesh](bugs/map-against-true-mesh.md) | No test compared plans and routes with varied true buildings |
 | [map-tap-pressed-a-button](bugs/map-tap-pressed-a-button.md) | One tap on the map could save a victim, or turn a route into a drone's |
 | [marker-drafts](bugs/marker-drafts.md) | The page lost drafts, and made victims and words that nobody had entered |
+| [marker-height-on-another-floor](bugs/marker-height-on-another-floor.md) | A marker's height was on another floor than its own |
 | [marker-ids](bugs/marker-ids.md) | A request could delete another marker, and a retry restored a deleted one |
 | [marker-numbers-changed](bugs/marker-numbers-changed.md) | Saved markers changed their numbers, or shared one |
 | [missing-and-wrong-warnings](bugs/missing-and-wrong-warnings.md) | Warnings were missing, named the wrong cause, or never cleared |
 | [narrow-windows-prevent-complete](bugs/narrow-windows-prevent-complete.md) | Narrow, low windows keep a mapped floor from being Complete (open) |
 | [no-people-without-a-detector](bugs/no-people-without-a-detector.md) | Drones without a thermal camera reported "0 possible people" |
+| [notice-outlasted-a-restored-region](bugs/notice-outlasted-a-restored-region.md) | The notice of a lost region stayed after its restoration |
 | [open-page-lost-changes-after-a-quick-refill](bugs/open-page-lost-changes-after-a-quick-refill.md) | An open page lost "Changed" when a wiped tablet refilled quickly |
 | [open-riser-stairs-lack-a-route](bugs/open-riser-stairs-lack-a-route.md) | Stairs with open risers often get no route (open) |
 | [order-to-land-waited-for-disk-and-readers](bugs/order-to-land-waited-for-disk-and-readers.md) | The order to land waited for the tablet's disk and for other clients |
 | [overstated-headroom](bugs/overstated-headroom.md) | Headroom was overstated under slabs and beams |
 | [page-claimed-what-was-not-so](bugs/page-claimed-what-was-not-so.md) | The page claimed flights, ends, depths and histories that were not so |
 | [page-could-not-land-on-a-failed-disk](bugs/page-could-not-land-on-a-failed-disk.md) | With a failing disk, the page could not order a landing |
+| [page-ignored-a-grown-error-radius](bugs/page-ignored-a-grown-error-radius.md) | The page kept verified floor after its error radius had grown |
 | [page-removed-what-it-had-not-shown](bugs/page-removed-what-it-had-not-shown.md) | The page removed what it had not shown |
 | [page-replaced-saved-choices](bugs/page-replaced-saved-choices.md) | The page replaced choices, requests and drafts that its operator had not seen |
 | [parapet-over-a-door-was-an-opening](bugs/parapet-over-a-door-was-an-opening.md) | A mapped roof deck was never Complete |
@@ -118,8 +123,10 @@ Plans, routes, markers, the page and exports.
 | [reader-rolled-back-the-marker-file](bugs/reader-rolled-back-the-marker-file.md) | `collect` changed the marker file of a killed tablet, or refused a read-only copy |
 | [recovered-region-was-called-healed](bugs/recovered-region-was-called-healed.md) | A recovered region was called healed |
 | [recovery-dialog-after-a-wipe](bugs/recovery-dialog-after-a-wipe.md) | "The tablet keeps what it shows now" was false after a wipe |
+| [removed-surface-inherited-a-time](bugs/removed-surface-inherited-a-time.md) | A view that lacked debris inherited the time of one that had it |
 | [repeated-post-reported-a-deleted-marker](bugs/repeated-post-reported-a-deleted-marker.md) | A repeated POST got 201 for a deleted marker |
 | [replaced-tablet-with-a-slow-clock](bugs/replaced-tablet-with-a-slow-clock.md) | A replaced tablet with a slow clock and a late link used marker ids again |
+| [reset-of-coordinates-had-no-receipt](bugs/reset-of-coordinates-had-no-receipt.md) | A pending reset of the coordinates had no receipt |
 | [restart-reads-all-markers-again](bugs/restart-reads-all-markers-again.md) | One uncopied marker makes a restarted tablet read all copies again |
 | [retry-repeats-corrected-words](bugs/retry-repeats-corrected-words.md) | A retry after someone's correction offered both wordings |
 | [reused-sequence-kept-an-old-tile](bugs/reused-sequence-kept-an-old-tile.md) | A sequence that a wiped tablet used again could keep an old tile on the page |
@@ -138,6 +145,7 @@ Plans, routes, markers, the page and exports.
 | [routes-before-the-markers-returned](bugs/routes-before-the-markers-returned.md) | A wiped tablet routed through saved hazards until its markers were back |
 | [routes-climbed-beams-and-barriers](bugs/routes-climbed-beams-and-barriers.md) | Routes climbed narrow beams, seat backs and steps of 0.6 m |
 | [routes-cross-a-low-rail-beside-a-step](bugs/routes-cross-a-low-rail-beside-a-step.md) | A route crossed a knee-high rail beside a step |
+| [routes-cross-unknown-pixels](bugs/routes-cross-unknown-pixels.md) | Routes cross pixels that the plan shows as unknown |
 | [routes-crossed-gaps-in-a-rail](bugs/routes-crossed-gaps-in-a-rail.md) | Routes passed through the gaps in a single mapped rail |
 | [routes-ignored-red-holes](bugs/routes-ignored-red-holes.md) | Routes passed red holes without a warning |
 | [scout-without-a-camera-kept-its-task](bugs/scout-without-a-camera-kept-its-task.md) | A scout whose camera had failed kept the priority region, which was shown as observed |
@@ -160,9 +168,11 @@ Plans, routes, markers, the page and exports.
 | [token-travelled-in-clear-text](bugs/token-travelled-in-clear-text.md) | On a public address, the token travelled in clear text |
 | [unmarked-shafts-and-edges](bugs/unmarked-shafts-and-edges.md) | Shafts, holes in slopes and open edges were not red, and routes passed them without a warning |
 | [versions-fell-after-a-tablet-restart](bugs/versions-fell-after-a-tablet-restart.md) | HTTP clients saw versions fall after the tablet's wipe, and some answers named none |
+| [view-changed-tak-uids](bugs/view-changed-tak-uids.md) | `view` changed the uids of TAK's items |
 | [view-spoke-for-a-live-site](bugs/view-spoke-for-a-live-site.md) | `view` and `export` took a live site for a finished run |
 | [visit-from-another-floor](bugs/visit-from-another-floor.md) | A scout on another floor counted as a visit |
 | [voids-were-misplaced](bugs/voids-were-misplaced.md) | Voids had the wrong way in, size, height and id |
+| [walls-older-than-their-tile](bugs/walls-older-than-their-tile.md) | Walls are older than their tile's time |
 | [winning-edit-overwrote-the-tablets-own](bugs/winning-edit-overwrote-the-tablets-own.md) | A tablet that could not write its markers overwrote the copies of its own edit |
 | [wipe-erases-radii-of-late-drift](bugs/wipe-erases-radii-of-late-drift.md) | A wipe erased the error radii if drift was proven after the last delta |
 | [wipe-forgot-a-silent-scout](bugs/wipe-forgot-a-silent-scout.md) | A wiped tablet trusted the tiles around a silent scout |

@@ -26,5 +26,9 @@ Fault searches, checkers and CI.
 | Entry | Bug |
 |---|---|
 | [checker-blind-spots](bugs/checker-blind-spots.md) | The independent checker counted any lost disk as a copy, and passed what it had not compared |
+| [copy-check-missed-a-replaced-log](bugs/copy-check-missed-a-replaced-log.md) | The fault search counted one copy where three disks had the delta |
 | [look-again-test-flew-differently-each-time](bugs/look-again-test-flew-differently-each-time.md) | The test of "Look again" flew differently each time |
+| [tests-shared-a-flight-and-ports](bugs/tests-shared-a-flight-and-ports.md) | Tests of the page shared a flight, and could share a port |
 | [tests-that-raced-the-wall-clock](bugs/tests-that-raced-the-wall-clock.md) | Tests of real processes raced the wall clock |
+| [traced-memory-depended-on-earlier-tests](bugs/traced-memory-depended-on-earlier-tests.md) | Traced memory depended on earlier tests |
+| [wall-clock-ordered-the-markers](bugs/wall-clock-ordered-the-markers.md) | The wall clock ordered the markers of a seeded test |

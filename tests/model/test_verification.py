@@ -28,9 +28,11 @@ WIDE_GRID, CENTER_TILE = TileGrid((-4, -4, 0), (3, 3, 1)), 4
 CENTERS_M = (np.arange(16) + 0.5) / 4
 
 
-def fly_around(scene, seed, heights_m=(0.9, 1.3, 1.7), radii_m=(1.5, 3.5), z=FLOOR_M, count=40):
+def fly_around(
+    scene, seed, heights_m=(0.9, 1.3, 1.7), radii_m=(1.5, 3.5), z=FLOOR_M, count=40, store=None
+):
     """Return the verdicts after level frames from random positions around the tile's centre."""
-    random, store = np.random.default_rng(seed), VerificationStore(WIDE_GRID)
+    random, store = np.random.default_rng(seed), store or VerificationStore(WIDE_GRID)
     angles, distances_m = random.uniform(0, 2 * np.pi, count), random.uniform(*radii_m, count)
     heights_m = z + random.choice(heights_m, count)
     positions = np.c_[2 + distances_m * np.cos(angles), 2 + distances_m * np.sin(angles), heights_m]
@@ -259,6 +261,34 @@ def test_solid_floor_is_no_hazard_with_a_noisy_sensor(monkeypatch, depth_noise):
 def test_grating_is_a_drop_with_a_noisy_sensor(monkeypatch, depth_noise):
     monkeypatch.setitem(DIRTY, "depth_noise", depth_noise)
     test_grating_that_the_surface_closes_is_a_drop(0)
+
+
+@pytest.mark.parametrize(
+    "depth_noise",
+    [
+        0.01,
+        pytest.param(
+            0.03,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a ray sinks between deep bars by less than the limit for this noise",
+            ),
+        ),
+    ],
+)
+def test_large_grating_of_deep_bars_is_a_drop(monkeypatch, depth_noise):
+    monkeypatch.setitem(DIRTY, "depth_noise", depth_noise)
+    z, scene, store = 0.9, create_holed_deck(0.9, -3, -3, 10), VerificationStore(WIDE_GRID)
+    for start in np.arange(-2.85, 7, 0.19):
+        scene += create_box((start, start + 0.04), (-3, 7), (z - 0.3, z))
+        scene += create_box((-3, 7), (start, start + 0.04), (z - 0.3, z))
+    entrance_floor = create_box((35, 45), (35, 45), (0, z))
+    positions = [(40, 40, z + 1.3)] * 12
+    for frame in render_frames(entrance_floor, positions, frame_count=4, pitches=(0,), **DIRTY):
+        store.add_frame(0, frame)
+    *_, values = fly_around(scene, 0, z=z, count=60, store=store)
+    assert (values[4:12, 4:12] == Verdict.DROP).mean() > 0.8
 
 
 @pytest.mark.parametrize("depth_noise", [0.015, 0.02])

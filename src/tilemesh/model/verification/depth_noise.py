@@ -26,6 +26,9 @@ class NoiseEstimator:
         self._frame_scales = np.empty(0, np.float32)
         self.scale = 1.0
         """The noise in units of `NOMINAL_NOISE`, and at least 1."""
+        self.min_scale = 1.0
+        """The lowest `scale` from a full window of frames. A large grating looks like noise."""
+        self._has_full_window = False
 
     def add_frame(self, depth: Floats, max_depth_m: float) -> None:
         """Update `scale` from the returns within `max_depth_m`."""
@@ -39,3 +42,5 @@ class NoiseEstimator:
         self._frame_scales = np.append(self._frame_scales[1 - _FRAME_COUNT :], frame_scale)
         scale = float(np.sort(self._frame_scales)[len(self._frame_scales) // 4])
         self.scale = scale if scale > _MAX_NOMINAL_SCALE else 1.0
+        self.min_scale = min(self.min_scale, self.scale) if self._has_full_window else self.scale
+        self._has_full_window = len(self._frame_scales) == _FRAME_COUNT

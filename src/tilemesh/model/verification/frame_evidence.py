@@ -128,6 +128,8 @@ class Camera(NamedTuple):
     pixel_m: float
     noise_scale: float
     """That of `NoiseEstimator`. Each limit that is a share of the depth grows with it."""
+    min_noise_scale: float
+    """Replaces it for pits, which must not hide behind the noise that they imitate."""
     is_moved: bool
     """Otherwise its rays repeat those of the last frame, and sweep nothing."""
     is_climbing: bool
@@ -202,7 +204,7 @@ def _add_pit(
 ) -> None:
     """If a return is lower than those on both of its sides, count it where its ray has sunk."""
     ray, rim = _get_ray(camera, row, column), -np.inf
-    height, min_share = depth[row, column] * ray[2], camera.noise_scale * _MIN_PIT_SHARE
+    height, min_share = depth[row, column] * ray[2], camera.min_noise_scale * _MIN_PIT_SHARE
     if height > -_MIN_CAMERA_HEIGHT_M:
         return
     for axis in range(2):

@@ -101,6 +101,7 @@ class VerificationStore:
             max_distance_m,
             self.pixel_m,
             self._noise.scale,
+            self._noise.min_scale,
             *self._record_pose(frame),
         )
         factor = 1 + camera.noise_scale * frame_evidence.AGREEMENT_SHARE
