@@ -103,6 +103,17 @@ def test_positions_that_relays_deliver_after_an_outage_end_no_silence():
         assert find_floors(contacts, t) == expected
 
 
+def test_positions_in_a_relays_second_report_after_an_outage_end_no_silence():
+    contacts = ContactTable(PLAN, None)
+    record_position(contacts, 45, RELAY, (4, 4, 7))
+    assert find_floors(contacts, 65) == {2: 45}
+    relay_z, scout_z = round(5 / POSITION_UNIT_M), round(7 / POSITION_UNIT_M)
+    for t, age_s, expected in [(79.3, 5, {2: 45}), (79.9, 2, {2: 45}), (84.9, 2, {})]:
+        entries = (RELAY, 0, 8, 8, relay_z, 0), (SCOUT, age_s, 8, 8, scout_z, 0)
+        contacts.record_report(t, RELAY, PositionReport(entries))
+        assert find_floors(contacts, t) == expected
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,

@@ -18,6 +18,7 @@ from tilemesh.protocol.pose_error import PoseState
 
 _PROBE_DELAY_FACTOR: Final = 3
 """Silence timeouts, after which a drone is no longer expected from a floor."""
+_AGE_ROUNDING_S: Final = 0.5
 _NO_STATUS: Final = SwarmStatus(0, [], [], [])
 
 
@@ -73,12 +74,17 @@ class ContactTable:
         """By scout, the relay that last reported it. It is not stored."""
         self.backlog_at = -math.inf
         """When a scout last had a backlog. Nor is this stored."""
+        self._resumption_times: dict[int, float] = {}
+        """By relay, when it made its first report after an outage."""
 
     def record_report(self, created_at: float, relay: int, report: PositionReport) -> None:
         plan = self._plan
         # A relay that regains contact delivers positions that it received while it had none.
         relay_report = self.positions.get(plan.get_node_name(relay))
         is_after_outage = bool(relay_report and created_at - relay_report.t > self._timeout_s / 2)
+        if is_after_outage:
+            self._resumption_times[relay] = created_at
+        resumed_at = self._resumption_times.get(relay, -math.inf)
         for node_id, age_s, x, y, z, code in report.positions:
             is_scout, received_at = node_id in plan.scout_ids, created_at - age_s
             if not (is_scout or node_id in plan.replica_ids):
@@ -104,7 +110,8 @@ class ContactTable:
                 FlightOrder(min(code // DroneFlag.ORDER_RETURN % 4, FlightOrder.LAND)),
                 bool(code & DroneFlag.HOME),
             )
-            self._record_floor_contact(self.positions[name], None if is_after_outage else previous)
+            is_carried = is_after_outage or received_at + _AGE_ROUNDING_S < resumed_at
+            self._record_floor_contact(self.positions[name], None if is_carried else previous)
             if not is_relay:
                 self.gateways[node_id] = relay
 
