@@ -26,3 +26,54 @@ The archive waited for spare air time, which a further tablet never has while th
 | One tablet's radio | 15 kB/s, sent and received together |
 
 So two copies cannot both cross the building, and the directing tablet has no room for one beside its feed.
+
+## The design
+
+1. **Each shard has two primary tablets,** the nearest pair at one entrance. One fetches the log and forwards it over their direct link, and the other confirms both copies in one message.
+   A log crosses the building once instead of five times. A pair's radios carry it 1.5 times each, which limits a pair to about 55 entries a second.
+2. **A window replaces the rate budgets.** A leader's status names its backlog, so no tablet polls an idle shard. Segments have up to 4 kB, and a request's id is its time, so late replies measure the round trip.
+3. **The leader acknowledges unasked,** by reading its log up to the archived index. That replaced a table of 48 deltas. A query that cannot be acknowledged costs no round of confirmations.
+4. **Colour waits for the archive.** While more than a segment has waited for 20 s, no tablet permits colour or accepts refinements.
+5. **The other tablets copy from a tablet,** in spare air time.
+
+## Measurements
+
+`incident`'s first sortie for 420 s, seed 9701, simulated, one run each, all with clean audits. This seed was used for tuning, and no other was flown at full size. The rows also differ by other changes to the mesh and the scouts.
+The share omits deltas of the last 60 s.
+
+| Design | Acknowledged by 420 s | Geometry within 60 s | Median, p90, s | Tablet 0 usable, s | The others |
+|---|---|---|---|---|---|
+| Before | 2,875 of 26,620 | 2% | Never | 175 | Not by 420 |
+| The far pair takes all but eight shards; window of 10 (58a6db02) | 15,853 of 18,336 | 73% | 36, 114 | 180 | Not by 420 |
+| The same with a window of 6 | 9,822 of 17,626 | 37% | 113, never | 185 | Not by 420 |
+| The same in the lowest class, window of 14 (`experiments/archive_in_lowest_class.patch`) | | 44% | 75, never | 195 | Not by 420 |
+| **The nearest pair, window of 8** | 15,034 of 16,269 | 77% | 30, 79 | 195 | 390 to 420 |
+
+With `radio_time_s = 480`, the second row's design was usable at 195 s. Before, it had not been by 430 s. Two later fixes are in no row: [the queue's order](../bugs/archive-stalled-single-shards.md), and the order of a scout's withheld deltas.
+
+Partial runs to 140 s, with one pair for all shards:
+
+| | Entries a second, 100 to 120 s | The map at 120 s, mean of the floors |
+|---|---|---|
+| No archive | 0 | 42% |
+| Window of 8, lowest class | 44 | 40% |
+| Window of 8, the feed's share | 43 | 39% |
+| Window of 16, the feed's share | 54, and 41 in the next 20 s | 35% |
+
+On a tower of eight floors with 56 drones and five tablets, the lowest class gave 76% within 60 s by 220 s: after the permit, five feeds of colour took the one chain of relays. With the feed's share and rule 4, it was 97% by 300 s, and 93% of the whole sortie.
+With the nearest pair, it was 89%.
+
+**Wrong guesses.** I took the window for the limit at the peak, but a larger one only lengthened the queues. I kept the logs away from the feed's entrance, but then one pair's radios were the limit after the peak, at 55 entries a second against 85 with both pairs.
+
+**Not built.** Views computed from the archive would save the feed, but the log is three times the size of the views, so the map would follow the slower stream. Streaming would save one short request for each segment of up to 18 frames.
+Overhearing needs repair of single frames, since 30% are lost.
+
+## Cost
+
+- **The map is 5 to 20 s later** than without the archive, on that seed.
+- **Colour and floor verification start later.** The first permit came at about 265 s instead of 190 s, and the scouts had submitted 3,057 deltas without geometry by 420 s, instead of 6,423.
+
+## What stands in the way of 90%
+
+From 100 to 160 s, the scouts submit 95 entries a second, and the archives take 56. The relays of the lower floors are then in use for 60 to 77% of the time, whatever the window and the class. Half of that is the links' overhead.
+The backlog peaks at 3,700 entries at 140 s, and is gone at 260 s. So the target needs cheaper hops, or fewer bytes of feed and replication at the peak. With only one pair of tablets, that pair's radios are the limit too.

@@ -271,7 +271,9 @@ class Archiver:
         if reply.is_leader or reply.last_index > progress.known_index:
             progress.known_index = reply.last_index
         if progress.end.index >= reply.last_index:
-            progress.behind_at = progress.requested_at if progress.is_behind else math.inf
+            progress.behind_at = math.inf
+        if progress.is_behind:
+            progress.behind_at = min(progress.behind_at, progress.requested_at)
         if source in plan.tablet_ids:
             if segment.end.index >= reply.last_index:
                 progress.peer_heard_at = now
