@@ -55,9 +55,9 @@ Partial runs to 140 s, with one pair for all shards:
 
 | | Entries a second, 100 to 120 s | The map at 120 s, mean of the floors |
 |---|---|---|
-| No archive | 0 | 42% |
-| Window of 8, lowest class | 44 | 40% |
-| Window of 8, the feed's share | 43 | 39% |
+| Before | 0 | 39% |
+| Window of 8, lowest class | 44 | 39% |
+| Window of 8, the feed's share | 43 | 38% |
 | Window of 16, the feed's share | 54, and 41 in the next 20 s | 35% |
 
 On a tower of eight floors with 56 drones and five tablets, the lowest class gave 76% within 60 s by 220 s: after the permit, five feeds of colour took the one chain of relays. With the feed's share and rule 4, it was 97% by 300 s, and 93% of the whole sortie.
@@ -70,10 +70,10 @@ Overhearing needs repair of single frames, since 30% are lost.
 
 ## Cost
 
-- **The map is 5 to 20 s later** than without the archive, on that seed.
-- **Colour and floor verification start later.** The first permit came at about 265 s instead of 190 s, and the scouts had submitted 3,057 deltas without geometry by 420 s, instead of 6,423.
+- **The map is 5 to 20 s later** than before, on that seed.
+- **Colour and floor verification start later.** By the start of the copies between tablets, the first permit came at about 265 s instead of 190 s, and the scouts had submitted 3,057 deltas without geometry by 420 s, instead of 6,423.
 
 ## What stands in the way of 90%
 
-From 100 to 160 s, the scouts submit 95 entries a second, and the archives take 56. The relays of the lower floors are then in use for 60 to 77% of the time, whatever the window and the class. Half of that is the links' overhead.
+From 100 to 160 s, the scouts submit 95 entries a second, and the archives take 56. The relays of the lower floors are then in use for 60 to 77% of the time, whatever the window and the class. About 40% of that is the links' overhead.
 The backlog peaks at 3,700 entries at 140 s, and is gone at 260 s. So the target needs cheaper hops, or fewer bytes of feed and replication at the peak. With only one pair of tablets, that pair's radios are the limit too.
