@@ -125,8 +125,9 @@ and a fourth 4 s later. No timeout could have replaced them in between, so the w
 |---|---|---|---|---|
 | b1228634 | 21 | 37 | 99 | 300 |
 | a50c348e, with [ten voters, hurried witnesses and limited requests](lost-floors.md) | 17 | 41 | 113 | 280 |
+| 28e43b7d, whose extra witnesses change less often | | 31 | | 335 |
 
-The flights differ, and so do the victims. The two medians cannot be told apart.
+The flights differ, and so do the victims. The medians cannot be told apart.
 
 **A route that outlives the leader is not the cause here.** Nearly all followers had given up their leader within 5 s. On the earlier code, seven of the 21 shards took 83 to 121 s: they lacked a quorum or a member until the
 crashed replicas returned, and then needed another 23 to 61 s. I logged the messages of one shard that kept its quorum, with six of nine voters alive, in another flight of that seed:

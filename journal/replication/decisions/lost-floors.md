@@ -88,9 +88,11 @@ On a50c348e, which has ten freely moved voters, the limit on detours for relays 
 | 6402 | 181 | 90, 174, 194 | 245 | None | 56 |
 | 9707, in which 17 of 48 replicas died on the earlier code | 175 | | 350 | Twelve, of eleven shards, from 211 to 271 s | 93 |
 
-Both seeds were used to find the causes. The changes were not flown one by one at full size.
+Both seeds were used to find the causes. On 28e43b7d, the new seed 7311 was usable at 315 s after one recovery, but [lost 38 acknowledged deltas](../bugs/replica-on-a-sagging-slab-named-the-wrong-floor.md). The changes were not flown one by one at full size.
 
-**Searches, on new seeds, without a failure:** 120 of the consensus search with 12 to 20 replicas on twelve floors (now `TowerSearch`), 160 of its usual mixes, 60 of the recovery search, and six of `--tall`.
+**Searches, on new seeds.** These passed: 120 of the consensus search with 12 to 20 replicas on twelve floors (now `TowerSearch`), 160 of its usual mixes, 60 of the recovery search, six of `--tall` and twelve of `--compound`.
+Of twelve with `--field`, seed 57508 fails. A collapse takes all three members of a shard whose acknowledgements had relied on the tablet's archive. Its deltas are restored from there after the recovery.
+The tablet is wiped later, so no disk has the first epoch's log, and the independent checker cannot verify that epoch's versions. The audit reports no loss. The checker was left as it is.
 
 ## Tests
 

@@ -14,7 +14,7 @@ from tilemesh.protocol.messages import Message, Submit
 from tilemesh.protocol.mission import MissionPlan
 from tilemesh.replication.checkpoint.copy import CheckpointCopy
 from tilemesh.replication.raft.failure_detector import FailureDetector
-from tilemesh.replication.raft.messages import Append, Probe, VoteRequest
+from tilemesh.replication.raft.messages import UNKNOWN_FLOOR, Append, Probe, VoteRequest
 from tilemesh.replication.raft.voter_selection import has_spare_witnesses
 from tilemesh.replication.sharding.placement import plan_shards
 from tilemesh.replication.storage import store
@@ -23,6 +23,8 @@ from tilemesh.replication.wire import encode_message
 
 _BUSY_LOAD: Final = 0.4
 _MAX_FREE_BYTES: Final = 2**32 - 1
+_FLOOR_MARGIN_M: Final = 0.1
+"""On a level slab, a replica rests about 0.3 m above its floor's level."""
 _RESERVE_FLASH_FRACTION: Final = 1 / 16
 _MAX_RESERVE_BYTES: Final = 2**20
 
@@ -88,6 +90,17 @@ class ReplicaContext:
 
     def measure_free_bytes(self) -> int:
         return min(store.measure_free_bytes(self.database), _MAX_FREE_BYTES)
+
+    def get_floor(self) -> int:
+        """Return `UNKNOWN_FLOOR` if the pose error could put this landed replica on another floor.
+
+        That happens on a sagging slab. A height that equals a level is configured, not measured.
+        """
+        z = self.get_position()[2]
+        offsets_m = (abs(z - level_m) for level_m in self.plan.floor_levels_m[1:])
+        if self.mesh.is_landed() and any(0 < offset_m < _FLOOR_MARGIN_M for offset_m in offsets_m):
+            return UNKNOWN_FLOOR
+        return self.plan.get_floor(z)
 
     def is_radio_busy(self) -> bool:
         """While this holds, a `poll` does one apply or one grant: about one frame's air time.

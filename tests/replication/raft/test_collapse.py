@@ -7,7 +7,7 @@ import pytest
 from testbed.replication.clients import Writer
 from testbed.replication.cluster import Cluster
 from testbed.replication.fakes import FakeMesh, create_plan
-from testbed.replication.writers import wait_for_acknowledgement
+from testbed.replication.writers import record_holders, wait_for_acknowledgement
 from tilemesh.replication.raft.messages import Append, Probe, VoteRequest
 
 FLOOR_COUNT = 9
@@ -103,3 +103,20 @@ def test_shard_outlasts_a_restart_of_its_last_member_during_the_repair():
     cluster.crash_replica(last_id)
     cluster.start_replica(last_id)
     wait_for_acknowledgement(cluster, writer, timeout_s=90)
+
+
+@pytest.mark.parametrize("sagging_index", [0, 1], ids=["leader", "follower"])
+@pytest.mark.parametrize(("error_m", "other_floors"), [(-0.03, (2, 3)), (0.03, (0, 1))])
+def test_copy_on_a_sagging_slab_does_not_count_as_spread(sagging_index, error_m, other_floors):
+    """It rests at 6 m, and its estimate names the floor that is two away from the farthest copy."""
+    cluster = Cluster(create_plan(4, placement="across_floors"), has_tablet=False)
+    other_ids = list(cluster.placement.members[0])
+    heights_m = {other_ids.pop(sagging_index): 6 + error_m}
+    heights_m |= {n: 3 * floor + 0.31 for n, floor in zip(other_ids, other_floors, strict=True)}
+    (spare_id,) = cluster.replicas.keys() - heights_m.keys()
+    cluster.land_replicas([(2.0, 2.0, heights_m.get(n, 15.31)) for n in cluster.replicas])
+    holders, writer = record_holders(cluster), Writer(cluster.start_all())
+    cluster.run_until(lambda: len(writer.acknowledged_s) > 5, 60)
+    cluster.run_for(60)
+    assert all(spare_id in holder_ids for holder_ids in holders)
+    assert writer.acknowledged_s[-1] > cluster.now - 5

@@ -25,4 +25,5 @@ def is_spread(plan: MissionPlan, floors: Collection[int]) -> bool:
     """
     if plan.placement == "same_floor":
         return True
-    return max(floors) - min(floors) >= min(_COLLAPSE_FLOOR_COUNT, len(plan.floor_levels_m) // 2)
+    span = max(floors, default=0) - min(floors, default=0)
+    return span >= min(_COLLAPSE_FLOOR_COUNT, len(plan.floor_levels_m) // 2)

@@ -94,12 +94,12 @@ class Follower:
     def check_floor(self) -> None:
         """The leader of an idle group asks nothing, but must know if its copies gather."""
         if self._host.node_id in self._log.configuration.in_sync:
-            self.is_reply_due |= self._reported_floor not in (None, self._get_floor())
+            self.is_reply_due |= self._reported_floor not in (None, self._host.get_floor())
 
     def send_reply(self) -> None:
         log, configuration = self._log, self._log.configuration
         self.is_reply_due, self._reported_can_store = False, self._host.can_store
-        self._reported_floor = self._get_floor()
+        self._reported_floor = self._host.get_floor()
         sequence = configuration.sequence if configuration.term == log.term else 0
         is_current = sequence >= max(1, self._committed_sequence)
         reply = AppendReply(
@@ -117,9 +117,6 @@ class Follower:
         self._host.send_message(
             self.leader, reply, TrafficClass.REPLICATION, key=("reply", log.group), priority=3
         )
-
-    def _get_floor(self) -> int:
-        return self._host.plan.get_floor(self._host.get_position()[2])
 
     def _measure_free_bytes(self) -> int | None:
         """An in-sync member reports only that its flash is low, as 0."""

@@ -1,13 +1,12 @@
 """What a group needs from the replica that runs it."""
 
 from collections import Counter
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Hashable, Sequence
 from random import Random
 from typing import Any, Protocol
 
 from tilemesh.network.mesh import Mesh
 from tilemesh.network.requests import RequestTimers
-from tilemesh.protocol.geometry import Vector
 from tilemesh.protocol.hardware import TrafficClass
 from tilemesh.protocol.messages import Message
 from tilemesh.protocol.mission import MissionPlan
@@ -32,8 +31,7 @@ class Host(Protocol):
     single_copy_s: float
     """When a group that this replica leads last lacked a second copy."""
 
-    @property
-    def get_position(self) -> Callable[[], Vector]: ...
+    def get_floor(self) -> int: ...
 
     def measure_free_bytes(self) -> int: ...
 

@@ -13,6 +13,7 @@ from tilemesh.replication.raft.host import Host
 from tilemesh.replication.raft.log import AnyLog
 from tilemesh.replication.raft.messages import (
     MEMBER_COUNT,
+    UNKNOWN_FLOOR,
     Append,
     AppendReply,
     Configuration,
@@ -190,11 +191,12 @@ class Leader:
         )
 
     def list_copy_floors(self, index: int = 0) -> list[int]:
-        """Return this replica's floor, and those of the in-sync followers that hold `index`."""
-        host = self._host
+        """Return the known floors of this replica and the in-sync followers that hold `index`."""
         copies = (self.followers[voter.node_id] for voter in self._list_in_sync_followers())
         floors = (progress.floor for progress in copies if progress.match_index >= index)
-        return [host.plan.get_floor(host.get_position()[2]), *(f for f in floors if f is not None)]
+        return [
+            f for f in (self._host.get_floor(), *floors) if f is not None and f != UNKNOWN_FLOOR
+        ]
 
     def list_followers_with_flash(self) -> list[int]:
         """Return the in-sync followers that have not reported low flash."""

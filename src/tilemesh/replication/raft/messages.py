@@ -9,6 +9,7 @@ from tilemesh.protocol.messages import Message, Unsigned
 MEMBER_COUNT: Final = 3
 MAX_VOTER_COUNT: Final = 10
 """An even count survives the loss of any minority even while the other voters restart."""
+UNKNOWN_FLOOR: Final = 2**16
 
 Command = TypeVar("Command")
 Members = Annotated[tuple[Unsigned, ...], msgspec.Meta(max_length=MEMBER_COUNT)]
@@ -122,7 +123,7 @@ class AppendReply(GroupMessage, frozen=True, tag=34):
     load_percent: Unsigned | None
     """Of the sender's radio. None if it has too many entries to apply to take the leadership."""
     floor: Unsigned
-    """Where the sender is."""
+    """Where the sender is, or `UNKNOWN_FLOOR`."""
     can_store: bool = True
     """False while the sender's disk refuses writes."""
     free_bytes: Unsigned | None = None

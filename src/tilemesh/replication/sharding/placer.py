@@ -13,7 +13,7 @@ from tilemesh.protocol.stations import estimate_distance, get_station
 from tilemesh.replication.context import ReplicaContext
 from tilemesh.replication.raft.failure_detector import Suspicion
 from tilemesh.replication.raft.leader import Leader
-from tilemesh.replication.raft.messages import MEMBER_COUNT
+from tilemesh.replication.raft.messages import MEMBER_COUNT, UNKNOWN_FLOOR
 from tilemesh.replication.raft.reconfiguration import Reconfigurer, Target
 from tilemesh.replication.sharding.placement import LOCAL_DISTANCE, rank_leaders
 from tilemesh.replication.sharding.voter_ranking import (
@@ -148,7 +148,12 @@ class Placer:
             is_placed or self._measure_own_distance() < _WITNESS_MOVE_DISTANCE
         )
         situation = Situation(
-            Candidate(context.node_id, context.plan.get_floor(context.get_position()[2]), 0),
+            Candidate(
+                context.node_id,
+                context.plan.get_floor(context.get_position()[2]),
+                0,
+                is_located=context.get_floor() != UNKNOWN_FLOOR,
+            ),
             members,
             previous,
             None if is_repairing or self._successor is None else candidates[self._successor],
@@ -227,7 +232,9 @@ class Placer:
         is_member = node_id in self._reconfigurer.target.members + self._log.configuration.members
         progress = self.leader.followers.get(node_id)
         is_awaited = self.leader.withheld_at <= now and node_id in self._log.configuration.in_sync
-        if is_awaited and progress and progress.floor is not None:
+        if progress and progress.floor == UNKNOWN_FLOOR:
+            is_known = False
+        elif is_awaited and progress and progress.floor is not None:
             floor = progress.floor  # Acknowledgements depend on this one, whatever beacons say.
         has_failed = self._is_unusable(now, node_id)
         return Candidate(
