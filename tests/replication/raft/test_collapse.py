@@ -11,6 +11,9 @@ from testbed.replication.writers import record_holders, wait_for_acknowledgement
 from tilemesh.replication.raft.messages import Append, Probe, VoteRequest
 
 FLOOR_COUNT = 9
+EXCEEDS_MARGIN = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a height error of over 0.1 m names the wrong floor"
+)
 
 
 def start_tower(seed):
@@ -106,7 +109,10 @@ def test_shard_outlasts_a_restart_of_its_last_member_during_the_repair():
 
 
 @pytest.mark.parametrize("sagging_index", [0, 1], ids=["leader", "follower"])
-@pytest.mark.parametrize(("error_m", "other_floors"), [(-0.03, (2, 3)), (0.03, (0, 1))])
+@pytest.mark.parametrize(
+    ("error_m", "other_floors"),
+    [(-0.03, (2, 3)), (0.03, (0, 1)), pytest.param(-0.2, (2, 3), marks=EXCEEDS_MARGIN)],
+)
 def test_copy_on_a_sagging_slab_does_not_count_as_spread(sagging_index, error_m, other_floors):
     """It rests at 6 m, and its estimate names the floor that is two away from the farthest copy."""
     cluster = Cluster(create_plan(4, placement="across_floors"), has_tablet=False)
