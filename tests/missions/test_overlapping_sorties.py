@@ -91,7 +91,12 @@ def test_joined_scouts_save_what_they_saw_while_no_log_was_open(directory):
     retained = [r for r in submits if (r["first_seen_s"] or start_s) < start_s < r["t"]]
     assert {record["delta"] for record in retained} & acknowledged_ids
     for name in names:
-        assert directory.read_final_telemetry(name)[0].status["samples"]["buffered"] == 0
+        final = directory.read_final_telemetry(name)[0]
+        events = [r for r in directory.read_history(name) if r["boot"] == final.boot]
+        submit_count = sum(r["event"] == "submit" for r in events)
+        has_unanswered_delta = submit_count > sum(final.status["deltas"].values())
+        assert final.status["pending_tiles"] == 0
+        assert final.status["samples"]["buffered"] == 0 or has_unanswered_delta
     assert not list(directory.path.glob("nodes/*/handover*"))
 
 

@@ -94,7 +94,7 @@ class ExploringScout(_DroneMixin, Scout):
 
     def export_evidence(self) -> list[RetainedTile]:
         """End this boot's writes, and return the geometry that the closed logs have not taken."""
-        return self._evidence.export_tiles(self._writer.list_deltas())
+        return self._evidence.export_tiles(self._writer.list_unsent_deltas())
 
     def import_evidence(self, now: float, items: list[RetainedTile]) -> None:
         for item in items:

@@ -282,7 +282,7 @@ class Evidence:
         pending.is_contradicted = self._store.is_contradicted(tile)
 
     def export_tiles(self, deltas: Sequence[Delta]) -> list[RetainedTile]:
-        """Remove all samples of verified poses, with those of the uncommitted `deltas`."""
+        """Remove all samples of verified poses, with those of the unsent `deltas`."""
         for delta in deltas:
             self._requeue_samples(delta)
         self._apply_pose_state()

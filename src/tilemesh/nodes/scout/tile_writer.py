@@ -161,6 +161,10 @@ class TileWriter(ABC, Generic[_Delta]):
         """Return the deltas that the map may lack."""
         return [w.delta for w in self._writes.values() if w.delta and not w.is_committed]
 
+    def list_unsent_deltas(self) -> list[_Delta]:
+        """Return the deltas that no log can hold, since their payloads never left this scout."""
+        return [w.delta for w in self._writes.values() if w.delta and not w.is_payload_sent]
+
     def list_withheld_deltas(self) -> list[_Delta]:
         """Return the committed deltas that await their acknowledgement, except queried ones."""
         return [w.delta for shard in self._withheld.values() for w in shard.writes if w.delta]
