@@ -261,10 +261,19 @@ class AnnotationStore:
     def is_priority_region_saved(self) -> bool:
         return self._is_register_saved(REGION_KEY)
 
-    def write_priority_region(self, region: PriorityRegion | None, cleared_at: float = 0) -> Write:
-        """`cleared_at` is the mission time, if `region` is None."""
-        t, fields = (region.t, dataclasses.asdict(region)) if region else (cleared_at, None)
+    def write_priority_region(
+        self,
+        region: PriorityRegion | None,
+        cleared_at: float = 0,
+        select_time: Callable[[Registers, float], float] = lambda registers, t: t,
+    ) -> Write:
+        """`cleared_at` is the mission time, if `region` is None.
+
+        `select_time` returns the time to store. It runs in the same transaction, and may raise.
+        """
         with self._file.edit_content() as content:
+            t = select_time(content.registers, region.t if region else cleared_at)
+            fields = dataclasses.asdict(region) | {"t": t} if region else None
             return self._writer.write_value(content.registers, REGION_KEY, encode_region(t, fields))
 
     def read_georeferences(self) -> list[Georeference | None]:

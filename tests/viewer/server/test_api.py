@@ -310,3 +310,19 @@ def test_routes_and_exports_have_every_version_of_a_marker(run_directory, client
     exported = yaml.safe_load((tmp_path / "map.yaml").read_text())["markers"]
     assert sorted(marker["position"] for marker in exported) == [[4, 8, 0], [10, 4, 0]]
     assert client.get("/api/exports/map.pdf").is_success
+
+
+def test_replaced_s_tells_apart_regions_of_one_mission_time(run_directory, client):
+    live = create_client(run_directory, clock=LiveClock())
+
+    def set_region(x_m, **params):
+        region = {"floor": 0, "corners": [[x_m, 1], [x_m + 1, 2]]}
+        return live.put("/api/priority-region", json=region, params=params)
+
+    first = set_region(1).json()
+    live.delete("/api/priority-region")
+    second = set_region(5).json()
+    assert set_region(1, replaced_s=first["t"]).status_code == 409
+    assert live.delete("/api/priority-region", params={"replaced_s": first["t"]}).status_code == 409
+    assert live.get("/api/priority-region").json() == second
+    assert live.delete("/api/priority-region", params={"replaced_s": second["t"]}).is_success

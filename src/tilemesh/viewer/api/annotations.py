@@ -319,9 +319,8 @@ async def set_priority_region(
     tiles = list_region_tiles(tablet_map.grid, tablet_map.get_floor(region.floor), minimum, maximum)
     if not tiles:
         raise ValueError(f"the region from {minimum} to {maximum} is outside the map")
-    await run_in_threadpool(guard.check_tiles, tiles)
-    stored = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
-    write = await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
+    requested = PriorityRegion(region.floor, minimum, maximum, tiles, snapshot.t)
+    stored, write = await run_in_threadpool(guard.write_region, requested)
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
     return stored
 
@@ -348,9 +347,8 @@ async def request_verification(
     origins = np.array([grid.get_tile_origin(tile) for tile in tiles])
     (x0, y0, _), (x1, y1, _) = origins.min(0).tolist(), (origins.max(0) + grid.tile_size_m).tolist()
     floor = find_floor_index(tablet_map.layout, grid.get_tile_center(tiles[0])[2])
-    await run_in_threadpool(guard.check_tiles, tiles)
-    stored = PriorityRegion(floor, (x0, y0), (x1, y1), tiles, snapshot.t, verifies_floor=True)
-    write = await run_in_threadpool(tablet_map.annotations.write_priority_region, stored)
+    requested = PriorityRegion(floor, (x0, y0), (x1, y1), tiles, snapshot.t, verifies_floor=True)
+    stored, write = await run_in_threadpool(guard.write_region, requested)
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))
     return stored
 
@@ -367,6 +365,5 @@ async def clear_priority_region(
     guard: RegionGuardDependency,
 ) -> None:
     """Return to the feed's normal order."""
-    await run_in_threadpool(guard.check_tiles, ())
-    write = await run_in_threadpool(tablet_map.annotations.write_priority_region, None, snapshot.t)
+    write = await run_in_threadpool(guard.clear_region, snapshot.t)
     await confirmation.wait_for_quorum(lambda: tablet_map.annotations.are_saved([write]))

@@ -95,15 +95,14 @@ async def decide_finding(
     ):
         label = STATE_LABELS[entry.finding.state]
         raise HTTPException(409, f'{entry.finding.author or "someone"} has set it to "{label}"')
-    region = None
+    region_writes = []
     if request.state == "look_again" and clock:
         region = await run_in_threadpool(_create_region, tablet_map, snapshot, entry.finding)
-        await run_in_threadpool(guard.check_tiles, region.tiles)
+        region_writes.append((await run_in_threadpool(guard.write_region, region))[1])
     annotations, t = tablet_map.annotations, round(snapshot.t, 1)
     author = get_author(tablet_map, request.author)
     writes = await run_in_threadpool(annotations.write_decision, entry, request.state, t, author)
-    if region:
-        writes.append(await run_in_threadpool(annotations.write_priority_region, region))
+    writes += region_writes
     add_receipt(response, tablet_map, writes)
     await confirmation.wait_for_quorum(lambda: annotations.are_saved(writes))
     decided = await run_in_threadpool(tablet_map.find_finding, snapshot, entry.finding.id)

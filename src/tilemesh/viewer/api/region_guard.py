@@ -1,12 +1,16 @@
 """Keeps a request for scouts from replacing one that its author has not seen."""
 
 from collections.abc import Iterable
+from functools import partial
 from typing import Annotated
 
+import msgspec
 from fastapi import Depends, Query
 
+from tilemesh.replication.registers.writes import Registers, Write
 from tilemesh.viewer.annotations import PriorityRegion
 from tilemesh.viewer.api.dependencies import MapDependency
+from tilemesh.viewer.priority_register import decode_regions, find_unused_time
 
 
 class RegionConflictError(Exception):
@@ -29,11 +33,23 @@ class _RegionGuard:
     ) -> None:
         self._annotations, self._replaced_s = tablet_map.annotations, replaced_s
 
-    def check_tiles(self, tiles: Iterable[int]) -> None:
+    def write_region(self, region: PriorityRegion) -> tuple[PriorityRegion, Write]:
+        """Return `region` as stored. Raises `RegionConflictError`."""
+        select_time = partial(self._select_time, region.tiles)
+        write = self._annotations.write_priority_region(region, select_time=select_time)
+        return msgspec.convert(decode_regions(Registers([write]))[0], PriorityRegion), write
+
+    def clear_region(self, t: float) -> Write:
+        """Raises `RegionConflictError`."""
+        return self._annotations.write_priority_region(None, t, partial(self._select_time, ()))
+
+    def _select_time(self, tiles: Iterable[int], registers: Registers, t: float) -> float:
         """Raise `RegionConflictError` unless `tiles` may become the priority region."""
-        region = None if self._replaced_s is None else self._annotations.read_priority_region()
-        if region and region.t != self._replaced_s and not set(region.tiles).issubset(tiles):
-            raise RegionConflictError(region)
+        if self._replaced_s is not None and (record := decode_regions(registers)[0]):
+            previous = msgspec.convert(record, PriorityRegion)
+            if previous.t != self._replaced_s and not set(previous.tiles).issubset(tiles):
+                raise RegionConflictError(previous)
+        return find_unused_time(registers, t)
 
 
 RegionGuardDependency = Annotated[_RegionGuard, Depends()]
