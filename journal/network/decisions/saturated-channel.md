@@ -59,12 +59,20 @@ Rows are cumulative, and also have the other changes of their day. The mean is t
 | Later timeouts of consensus, rarer gossip and swaths, a price of 120 | 33% | | Stopped at 310 s. Seven upper shards had not started at 208 s |
 | Messages live for 30 s; windows of 70 frames, not 220 (a50c348e) | 31% | 55% | Not by 1,200 s, with three floors under 90% |
 | A price of 300, and half that at low memory, not a quarter | 34% | 72% | 760 s |
+| **Live witnesses move later, views cost more and do not expire in queues** | 44% | 80% | **715 s,** and 1,015 s on seed 9711 |
+
+The last row's runs were valid with clean audits, and sent 101 and 151 MB. They ended 31 s after the map was usable, with no drain. The tablet then had 96.5 and 95.7% of what the scouts
+had seen, which fails the no-loss limit of 97%. Whether a longer run reaches it is not measured. An acknowledgement took 306 and 771 s at the p99. Seed 9711 was not tuned on.
+The target of 600 s is missed.
 
 
 ## What failed
 
 - **The signal on 16 channels.** It was 0 in a replay of `field`, so I first applied it everywhere. In missions with faults or a radio time it was about 1 on a third to two thirds of the nodes, and
   would have delayed their writes and repairs. Sessions carry the long frames there, so it is now 0 with several channels.
+- **Longer waits for small gains** (up to 100 s per unit of saturation, not 30, at a price of 250): 975 s on seed 9711, but on 9704 the top two floors had 48 and 17% at 1,120 s. I did not trace that.
+  With the earlier windows of 220 frames as well, seed 9704 had a mean of 72% at 460 s, and no later figure.
+- **A low price with long lifetimes** (a50c348e) was a collapse of its own. In a similar run, relayed messages were 7 to 10 s old, and views expired behind the weakest link.
 - **The mean of all beacons.** A tablet sends too little to sense the load, and lowered its neighbours' signal by a third.
 - **Steeper costs of long links** (from 0.4 of the reach, up to six hops): 12% of a replay's messages late or lost in place of 7%, and 3.4 times the detours. With no such cost it was 7% too,
   and 38% of the views in place of 29%. Routes are already within 18% of the cheapest ones.

@@ -78,7 +78,7 @@ def test_copies_that_cannot_spread_are_acknowledged_once_the_tablet_has_archived
     swarm.accept_delivery = lambda envelope: not isinstance(envelope.message, ArchiveReply)
     swarm.run_for(40)
     assert swarm.read_history("submit")
-    assert not any(record["version"] for record in swarm.read_history("read"))
+    assert {record["version"] or 0 for record in swarm.read_history("read")} == {0}
     assert not swarm.read_history("ack")
     assert swarm.get_node(0)._store.status.withheld_shards
 
@@ -167,7 +167,7 @@ def test_only_floor_is_acknowledged_after_an_outage_of_the_tablet(start_swarm):
     swarm.simulator.kill_node(0)
     swarm.run_for(60)
     assert swarm.read_history("submit")
-    assert not any(record["version"] for record in swarm.read_history("read"))
+    assert {record["version"] or 0 for record in swarm.read_history("read")} == {0}
     assert not swarm.read_history("ack")
     states = (
         s for n in swarm.replica_ids for s in swarm.get_node(n).get_status()["shards"].values()

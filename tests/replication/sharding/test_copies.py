@@ -87,9 +87,10 @@ def test_copies_on_adjacent_floors_are_neither_read_nor_acknowledged_until_they_
     submit = create_submit(client.node_id, 0)
     client.send_request(cluster.placement.members[0][0], submit)
     cluster.run_until(cluster.is_healed, 9)  # A shard is dormant until its first request.
+    assert not client.send_request(cluster.find_leader(), submit, wait_s=30)  # It is now logged.
     for _ in range(10):
-        outcomes = client.send_request(cluster.find_leader(), submit, wait_s=30)
-        assert all((outcome.status, outcome.version) == (Status.BUSY, 0) for outcome in outcomes)
+        (outcome,) = client.send_request(cluster.find_leader(), submit, wait_s=30)
+        assert (outcome.status, outcome.version) == (Status.BUSY, 0)
     for node_id in cluster.get_configuration().members:
         assert client.send_request(node_id, create_read())[0].view.version == 0
     confirmed_read = create_read(min_index=None)

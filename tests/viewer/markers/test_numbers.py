@@ -55,6 +55,7 @@ def test_markers_of_an_outage_keep_the_numbers_that_they_get_late(wipe_delay_s, 
     assert_markers_get_labels(cluster, labels, 30)
     assert len({number for _, number in labels.values()}) == len(labels) > 0
     assert wipe_delay_s or len(labels) == 60
+    assert labels.keys() <= {marker.text for marker in cluster.tablets[1].store.read_markers()}
 
 
 @pytest.mark.parametrize("index", [0, 1], ids=["wiped tablet", "other tablet"])
