@@ -25,12 +25,15 @@ Drivers, hosts, clocks and commands.
 | Entry | Bug |
 |---|---|
 | [absent-drones-blocked-the-udp-radio](bugs/absent-drones-blocked-the-udp-radio.md) | Absent drones blocked the datagrams to present ones |
+| [acknowledgements-starved-behind-the-archive](bugs/acknowledgements-starved-behind-the-archive.md) | With a radio time, acknowledgements starved |
+| [archive-stalled-single-shards](bugs/archive-stalled-single-shards.md) | The archive's new queue stalled single shards |
 | [archived-deltas-were-not-offered-again](bugs/archived-deltas-were-not-offered-again.md) | Archived deltas were never offered again |
 | [arducopter-could-not-take-off-upstairs](bugs/arducopter-could-not-take-off-upstairs.md) | ArduCopter could not take off on another floor |
 | [arducopter-ignored-the-companions-death](bugs/arducopter-ignored-the-companions-death.md) | ArduCopter's failsafe ignored the death of the companion computer |
 | [audit-lacked-the-logs-of-lost-disks](bugs/audit-lacked-the-logs-of-lost-disks.md) | The audit lacked the logs of lost disks |
 | [backward-clock-froze-a-node](bugs/backward-clock-froze-a-node.md) | A driver's clock that was corrected backwards froze its node |
 | [bench-test-passed-for-a-restart](bugs/bench-test-passed-for-a-restart.md) | A new launch after a bench test counted as a restart (narrowed) |
+| [change-backups-filled-the-entrance](bugs/change-backups-filled-the-entrance.md) | After a collapse, the tablets' backups of the changes filled the entrance's radios |
 | [checkpoint-views-lacked-their-radius](bugs/checkpoint-views-lacked-their-radius.md) | Views from a checkpoint showed the least error radius |
 | [clock-offsets](bugs/clock-offsets.md) | A host whose clock was ahead of the air's saved nothing |
 | [clock-past-the-end-refused](bugs/clock-past-the-end-refused.md) | A host whose clock was past the mission's end could not join it |
@@ -63,6 +66,7 @@ Drivers, hosts, clocks and commands.
 | [flipped-telemetry-blocked-a-host](bugs/flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [foreign-radio-frame](bugs/foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
 | [handover-dropped-samples](bugs/handover-dropped-samples.md) | Joined scouts dropped what they had seen while no log was open |
+| [handover-file-ended-nodes](bugs/handover-file-ended-nodes.md) | A failed look for the handover's file ended a node |
 | [hardware-drain](bugs/hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |
 | [history-behind-a-killed-simulation](bugs/history-behind-a-killed-simulation.md) | After a killed simulation, the audit reported invented deltas |
 | [host-crashed-beside-another-sortie](bugs/host-crashed-beside-another-sortie.md) | A host crashed beside one that had the earlier plan |

@@ -32,6 +32,7 @@ Plans, routes, markers, the page and exports.
 | [banners-hid-the-notices](bugs/banners-hid-the-notices.md) | On a phone, two banners hid every other warning |
 | [bridges-kept-or-restored-deleted-victims](bugs/bridges-kept-or-restored-deleted-victims.md) | TAK and Foxglove kept deleted victims, restored old text, or got nothing new |
 | [cached-plan-stood-for-a-lost-version](bugs/cached-plan-stood-for-a-lost-version.md) | After a wipe, the page drew an announced collapse as floor, from a cached plan |
+| [carried-positions-cleared-a-cut-off-floor](bugs/carried-positions-cleared-a-cut-off-floor.md) | Positions that a relay carried out cleared a cut-off floor |
 | [changes-starved-marker-copies](bugs/changes-starved-marker-copies.md) | After a large collapse, new markers got no copy for over a minute, and a wipe lost them |
 | [changes-were-doubled-and-misdated](bugs/changes-were-doubled-and-misdated.md) | Changes were doubled, misdated, missing or false |
 | [clear-removed-an-unseen-region](bugs/clear-removed-an-unseen-region.md) | Undo and Clear removed another operator's priority region |

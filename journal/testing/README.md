@@ -31,4 +31,5 @@ Fault searches, checkers and CI.
 | [tests-shared-a-flight-and-ports](bugs/tests-shared-a-flight-and-ports.md) | Tests of the page shared a flight, and could share a port |
 | [tests-that-raced-the-wall-clock](bugs/tests-that-raced-the-wall-clock.md) | Tests of real processes raced the wall clock |
 | [traced-memory-depended-on-earlier-tests](bugs/traced-memory-depended-on-earlier-tests.md) | Traced memory depended on earlier tests |
+| [verified-share-of-one-flight](bugs/verified-share-of-one-flight.md) | A test bounded the verified share of one flight |
 | [wall-clock-ordered-the-markers](bugs/wall-clock-ordered-the-markers.md) | The wall clock ordered the markers of a seeded test |

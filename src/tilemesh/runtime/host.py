@@ -7,6 +7,7 @@ called again.
 import math
 import traceback
 from collections.abc import Callable
+from contextlib import suppress
 
 import msgspec
 
@@ -115,16 +116,23 @@ class NodeHost(NodeLoop):
         """The drone stays on through a handover, so a file stands for its memory until then."""
         mission = self._mission
         if mission.is_handed_over(self.node_id, now) and isinstance(self.node, ExploringScout):
-            (path := mission.get_handover_path(self.node_id)).parent.mkdir(exist_ok=True)
-            replace_file(path, msgspec.msgpack.encode(self.node.export_evidence()))
+            data = msgspec.msgpack.encode(self.node.export_evidence())
+            with suppress(OSError):
+                (path := mission.get_handover_path(self.node_id)).parent.mkdir(exist_ok=True)
+                replace_file(path, data)
 
     def _import_evidence(self, now: float) -> None:
+        """Without a readable file, the boot has no samples, as after a crash."""
+        if not isinstance(self.node, ExploringScout):
+            return
         path = self._mission.get_handover_path(self.node_id)
-        if path.exists() and isinstance(self.node, ExploringScout):
-            items = msgspec.msgpack.decode(path.read_bytes(), type=list[RetainedTile])
+        try:
+            data = path.read_bytes()
             path.unlink()
-            self.node.import_evidence(now, items)
-            self._finish_call(now)
+        except OSError:
+            return
+        self.node.import_evidence(now, msgspec.msgpack.decode(data, type=list[RetainedTile]))
+        self._finish_call(now)
 
     def _check_memory(self, now: float) -> None:
         if not self._has_limits:

@@ -3,6 +3,7 @@
 import math
 
 import msgspec
+import numpy as np
 import pytest
 
 from testbed.hazard_buildings import LAYOUTS, create_scenario
@@ -18,9 +19,10 @@ MAX_PIXEL_SHARES = {
 ROUTE_ERRORS = ("over a drop", "through a surface", "overstates its width")
 
 
-def fly_building(directory, seed, times_s, is_field, **changes):
+def fly_building(directory, seed, times_s, is_field, flight_seed=None, **changes):
     """Return the counts at `times_s`, at none of which anything verified may be unsafe."""
     scenario = msgspec.structs.replace(create_scenario(directory, seed, is_field), **changes)
+    scenario = msgspec.structs.replace(scenario, seed=flight_seed or scenario.seed)
     api.run_mission(scenario, directory / "run", workers=1)
     counts_by_time = count_findings(directory / "run", times_s, route_count=40)
     for at_s, counts in counts_by_time.items():
@@ -48,16 +50,30 @@ def test_plans_and_routes_agree_with_the_true_mesh(tmp_path, seed):
     assert blocked_count < 0.03 * final_counts["drivable pixels"]
 
 
-@pytest.mark.parametrize("seed", [4, 5])
-def test_no_verified_pixel_or_route_is_unsafe_among_thin_hazards(tmp_path, seed):
-    times_s = [60, 90, 130, math.inf]
-    counts_by_time = fly_building(tmp_path, seed, times_s, is_field=True, duration_s=190.0)
-    early_counts, counts = counts_by_time[130], counts_by_time[math.inf]
-    assert counts["true floor is verified"] > 0.4 * counts["true floor points"]
-    assert counts["verified routes"] >= 4
+def fly_among_thin_hazards(directory, seed, flight_seed):
+    """Return the verified share of the true floor at 130 and at 150 s."""
+    times_s, directory = [60, 90, 130, 150, math.inf], directory / str(flight_seed)
+    directory.mkdir()
+    counts_by_time = fly_building(directory, seed, times_s, True, flight_seed, duration_s=190.0)
+    shares = {
+        at_s: counts["true floor is verified"] / counts["true floor points"]
+        for at_s, counts in counts_by_time.items()
+    }
+    assert shares[math.inf] > 0.4
+    assert counts_by_time[math.inf]["verified routes"] >= 4
     name = "mapped only: walkable pixel beside an unmarked drop"
     assert any(counts_by_time[at_s][name] for at_s in times_s), "no hazard was hidden"
-    early_share = early_counts["true floor is verified"] / early_counts["true floor points"]
-    if seed == 5 and early_share <= 0.4:
+    return shares[130], shares[150]
+
+
+def test_no_verified_pixel_or_route_is_unsafe_among_thin_hazards(tmp_path):
+    """Any change to a message moves one flight's share at 130 s by up to 0.1."""
+    shares = np.array([fly_among_thin_hazards(tmp_path, 4, seed) for seed in (None, 1001, 1002)])
+    assert shares[:, 0].mean() > 0.42
+    assert shares[:, 1].min() > 0.4
+
+
+def test_no_verified_pixel_or_route_is_unsafe_among_thin_hazards_in_rooms(tmp_path):
+    early_share, _ = fly_among_thin_hazards(tmp_path, 5, None)
+    if early_share <= 0.4:
         pytest.xfail("verification waits until every room is explored")
-    assert early_share > 0.4
