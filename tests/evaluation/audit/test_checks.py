@@ -109,6 +109,8 @@ def test_restoration_without_a_recovery_excuses_no_other_version(run_copy, monke
         return convert_entry(store.StoredEntry(term, command))
 
     monkeypatch.setattr(store, "convert_entry", convert_restored_entry)
+    # The patch converts only the replicas' entries, so an archived copy would differ from them.
+    (run_copy.get_node_directory("tablet") / "node.archive").unlink(missing_ok=True)
     assert audit_run(run_copy.path).violations == []
     edit_history(
         run_copy, lambda r: is_ack(r) and r["delta"] == ack.delta, lambda r: [r | {"version": 2}]
