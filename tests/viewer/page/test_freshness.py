@@ -76,6 +76,7 @@ def test_openings_are_marked_and_unseen_spaces_are_listed(swarm, tablet):
     expect(panel).to_contain_text("Floor 0: incomplete")
     expect(button).to_contain_text("%")
     early_share = tablet.fetch_json("progress")[0]["explored_share"]
+    tablet.wait_for_state(f"state.progress[0].explored_share === {early_share}")
     early_pixel_count = wait_until(lambda: count_opening_pixels(tablet))
     assert advance_mission(swarm, tablet, 56)["cut_off_floors"] == []
     age_s = 108 - advance_mission(swarm, tablet, 108)["floor_observed_s"][0]
