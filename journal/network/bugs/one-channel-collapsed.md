@@ -5,6 +5,6 @@
 **Cause.** The radios were idle, but the channel was full, mostly of retries. Handshakes of passing scouts, timeouts of consensus and
 writes all grew with the delay, and messages expired on their way across the building. Nothing measured the channel where a sender could act on it.
 
-**Fix, cost and what failed.** See [a saturated channel](../decisions/saturated-channel.md).
+**Partly fixed:** three of four seeds are usable within 1,200 s. For the changes, their cost and what failed, see [a saturated channel](../decisions/saturated-channel.md).
 
 **Tests.** `tests/network/test_saturation.py`, `tests/replication/raft/test_saturated_channel.py` and `tests/nodes/scout/test_write_pacer.py`.

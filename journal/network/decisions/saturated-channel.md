@@ -63,7 +63,9 @@ Rows are cumulative, and also have the other changes of their day. The mean is t
 
 The last row's runs were valid with clean audits, and sent 101 and 151 MB. They ended 31 s after the map was usable, with no drain. The tablet then had 96.5 and 95.7% of what the scouts
 had seen, which fails the no-loss limit of 97%. Whether a longer run reaches it is not measured. An acknowledgement took 306 and 771 s at the p99. Seed 9711 was not tuned on.
-The target of 600 s is missed.
+
+**On two new seeds at 8da9578e, 8801 was usable at 565 s, and 8802 not by 1,200 s.** There floors 6 to 8 had 65 to 79%, and five shards withheld their acknowledgements at the end, since their copies had
+not spread over floors. I did not trace why; the later moves of members on a saturated channel are a suspect. So the brief's 20 minutes do not hold for every seed, and the target of 600 s is missed.
 
 
 ## What failed
