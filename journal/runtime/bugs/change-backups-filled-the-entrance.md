@@ -8,7 +8,8 @@
 
 **Fix.** Beside another tablet, a tablet writes a register only if that lacks a cell, at 150 B/s, and while the map changes only the directing one does. A tablet asks a holder again before it passes on a fetched write of that kind. A lone tablet writes as before.
 
-**Result.** The tablets sent 0.14 MB in those 100 s, and tablet 0's map was usable 90 s after the launch. That is one run each, and other changes lay between them.
+**Result.** The tablets sent 0.14 MB in those 100 s, and tablet 0's map was usable 90 s after the launch. That is one run each, and other changes lay between them. The other tablets' maps were not scored for that sortie.
+Its comparisons still kept the busiest relay in use for over 70% of the time, and 74% of its geometry deltas were acknowledged within 60 s.
 
 **Cost.** With several tablets, a change reaches the holders later: 10 kB take about a minute. Until then, it is only on the tablets that have seen it.
 

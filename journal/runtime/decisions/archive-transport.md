@@ -48,8 +48,9 @@ The share omits deltas of the last 60 s.
 | The same with a window of 6 | 9,822 of 17,626 | 37% | 113, never | 185 | Not by 420 |
 | The same in the lowest class, window of 14 (`experiments/archive_in_lowest_class.patch`) | | 44% | 75, never | 195 | Not by 420 |
 | **The nearest pair, window of 8** | 15,034 of 16,269 | 77% | 30, 79 | 195 | 390 to 420 |
+| The same with [the queue's order](../bugs/archive-stalled-single-shards.md) and that of a scout's withheld deltas fixed | 14,607 of 16,020 | 77% | 30, 79 | 190 | 365 to 395 |
 
-With `radio_time_s = 480`, the second row's design was usable at 195 s. Before, it had not been by 430 s. Two later fixes are in no row: [the queue's order](../bugs/archive-stalled-single-shards.md), and the order of a scout's withheld deltas.
+With `radio_time_s = 480`, the second row's design was usable at 195 s. Before, it had not been by 430 s. As the start of the whole `incident`, the second row's code was usable at 210 s, and the last row's at 220 s.
 
 Partial runs to 140 s, with one pair for all shards:
 
@@ -70,7 +71,7 @@ Overhearing needs repair of single frames, since 30% are lost.
 
 ## Cost
 
-- **The map is 5 to 20 s later** than before, on that seed.
+- **The map is 5 to 20 s later** than before, on that seed. The whole `incident` has no such baseline, and `field` was not flown on that seed.
 - **Colour and floor verification start later.** By the start of the copies between tablets, the first permit came at about 265 s instead of 190 s, and the scouts had submitted 3,057 deltas without geometry by 420 s, instead of 6,423.
 
 ## What stands in the way of 90%
