@@ -13,4 +13,6 @@ The test of **Look again** exchanges registers again, as a tablet does.
 With its own swarm, the test of the openings failed once on a loaded host. The page refreshes them every 2 s, so the count of pixels that the test took for 35 s could be that of any earlier time:
 94 instead of 4,099, which can never halve. It now waits until the page has the progress of 35 s.
 
+In a full run, a tap on **These are known points** did not open the form. The measurement's result moves it when it arrives, which is the inferred cause. The test now waits for that result.
+
 **Cost:** about 30 further flights of 20 to 320 mission seconds in each run.

@@ -230,6 +230,7 @@ def test_page_takes_two_known_points_and_shows_coordinates(run_directory, open_p
         tablet.press_button("Measure")
         for position in (2, 2, 0), (14, 9, 0):
             tablet.tap_position(position)
+        tablet.wait_for_state("state.measurement[1]?.kind")  # The result moves what is below it.
         tablet.page.get_by_text("These are known points").tap()
         tablet.page.get_by_label("First point").fill("somewhere <b>")
         tablet.page.get_by_role("button", name="Set coordinates").press("Enter")

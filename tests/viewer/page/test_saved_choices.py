@@ -243,6 +243,7 @@ def test_coordinates_move_only_after_a_question_and_are_sent_again_after_a_wipe(
     questions, panel = answer_dialogs(tablet, False, True), tablet.page.locator("#tool-panel")
     for position in KNOWN_POINTS:
         tablet.tap_position(position)
+    tablet.wait_for_state("state.measurement[1]?.kind")  # The result moves what is below it.
     tablet.page.get_by_text("These are known points").tap()
     set_coordinates(tablet, "95.1, 41.0", "95.1, 41.0")
     expect(panel).to_contain_text("the latitude must come first")
@@ -338,6 +339,7 @@ def test_pending_coordinates_do_not_replace_later_ones_of_the_same_time(node, op
     tablet = open_tool(open_page, node, "Measure")
     for position in KNOWN_POINTS:
         tablet.tap_position(position)
+    tablet.wait_for_state("state.measurement[1]?.kind")  # The result moves what is below it.
     tablet.page.get_by_text("These are known points").tap()
     node.store.write_georeference(tablet.fetch_json("status")["t"], None)
     tablet.wait_for_state("state.site.changed_s !== null")
