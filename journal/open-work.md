@@ -4,37 +4,42 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 
 ## Wrong answers and losses that remain
 
-1. **Verified floor** [misses about one gap of 0.15 m in 150](model/decisions/lone-gaps-and-low-obstacles.md), and the new rules cost 14% of the verified share at the end and 34% at 100 s. The aim was none, and a tenth.
+1. **[A shard without a quorum keeps one copy](replication/bugs/stalled-shard-kept-one-copy.md):** 165 acknowledged deltas were lost on one of three new seeds of `lost-floors`. The entry has the fix to try first.
+   A [height error of over 0.1 m](replication/bugs/replica-on-a-sagging-slab-named-the-wrong-floor.md) still names the wrong floor. Its margin exempts a height exactly at a level, which only the test cluster needs.
+2. **A later sortie of `incident` does not show the collapse in time;** see [the missions at the limits](measurement/decisions/limit-missions.md#the-second-sortie). Its comparisons bypass the write price, and a distant tablet restores slowly. No expected failure shows it.
+3. **Verified floor** [misses about one gap of 0.15 m in 150](model/decisions/lone-gaps-and-low-obstacles.md), and the new rules cost 14% of the verified share at the end and 34% at 100 s. The aim was none, and a tenth.
    52 new buildings were flown of 100: one pixel had a step, and no stretch was unsafe. A second test saw verified pixels on 7 to 9% of three kerbs with images of 160 and 320 pixels; not followed up.
-2. **A collapse can take a version that was read.** `experiments/apply_after_spread.patch` ends that on the leader at little cost; followers' reads remain. Worth finishing.
-3. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a replica's rollback together with a tablet's loses a delta. `experiments/epoch_after_tablet_restart.patch` is an attempt.
-   A refused delta after a recovery, and an earlier release's damaged disk, were not attempted.
-4. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md),** from about the 20th. After 30 s, 3 of 238 turns of 5 degrees and 22 of 238 steps of 0.3 m are [unnoticed](localization/decisions/pose-steps.md). Not attempted.
-5. **Routes:** [intact stairs close](tablet/bugs/stairs-close-as-evidence-arrives.md) where a tread is partly unseen; one fix failed. With 2% of depth noise, most sound floor is red.
-6. **Scouts drop evidence** at a handover, after some dropouts and with a sensor of 8 x 8. Not attempted.
-7. **Markers and people:** a retry on two tablets can change a number once, and so can Move markers with a wipe of the marker's tablet (`testbed.replication.registers 10 1 recoveries`, 1 of 20 seeds; not attempted). A late tablet gives a person a second number. A restored launch disk beside unreached holders hides markers. A marker's height is not compared with its floor.
-8. **Changes:** moves under 0.2 m, and false notices under drift. `change_recall` and false changes were not measured after the fixes. A wiped tablet takes the later shared time of a move.
-9. **Clocks:** a tablet that has run past an estimated launch makes the swarm skip its flight, and so does a `UdpRadio` with a fast clock.
-10. **People:** two within 1.5 m are one. A body under 5 K warmer than cold floor leaves it searched.
+4. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a replica's rollback together with a tablet's loses a delta. `experiments/epoch_after_tablet_restart.patch` is an attempt.
+   An epoch for each full restart failed too. A refused delta after a recovery has [only arguments](replication/decisions/limits-of-a-recovery.md), of which a second reader accepts one without conditions.
+5. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md),** from about the 20th. After 30 s, 3 of 238 turns of 5 degrees and 22 of 238 steps of 0.3 m are [unnoticed](localization/decisions/pose-steps.md). Not attempted.
+6. **Routes:** [intact stairs close](tablet/bugs/stairs-close-as-evidence-arrives.md) as often as before, although they are open twice as long. A route [crosses a missing top tread](tablet/bugs/route-crosses-a-missing-top-tread.md) unwarned.
+   On stairs, a route may now pass under one unknown cell; unmapped obstacles there are untested. From 2% of depth noise, [a deep grating is not red](model/bugs/grating-hid-behind-its-own-noise.md).
+7. **Scouts drop evidence** after some dropouts and with a sensor of 8 x 8; earlier attempts failed. A handover drops textures, verified and searched floor, and unanswered deltas.
+8. **Markers and people:** a retry on two tablets can change a number once, and so can Move markers with a wipe of the marker's tablet (`testbed.replication.registers 10 1 recoveries`, 1 of 20 seeds; not attempted). A late tablet gives a person a second number. A restored launch disk beside unreached holders hides markers.
+9. **Changes:** moves under 0.2 m, and false notices under drift. `change_recall` and false changes were not measured after the fixes. A wiped tablet takes the later shared time of a move.
+10. **Clocks:** a tablet that has run past an estimated launch makes the swarm skip its flight, and so does a `UdpRadio` with a fast clock.
+11. **People:** two within 1.5 m are one. A body under 5 K warmer than cold floor leaves it searched.
 
-No expected failure shows walls that are older than their tile, the serial recall, or the wait after a long outage. For the last, backlogs of one and of three scouts drained in time on a small site.
+No expected failure shows the serial recall, what a handover drops, a damaged disk of format 5, a late tablet that does not copy a shard without replicas, or any time that is missed only at full size.
 
 ## Crashes and stalls that remain
 
-- With a radio time, a second tablet archives nothing while the map grows: 0 of 102 early deltas were acknowledged by 100 s on a small site. `incident` was not flown after the change to manifests.
+- **One channel** is not usable by 1,200 s on two of three new seeds. In both, writes waited for their copies to spread until the end. Suspects: the slower moves on a saturated channel, and that entries are now applied only after the spread.
+- With a radio time, colour and verification start 75 s later than before the archive's redesign, and the map of two new seeds was 40 and 45 s behind `field`'s.
 - Telemetry and views grow without a bound. Eight tablets on a large box exceed a replica's memory, and a nearly full flash hides the saved map.
 - A restarted tablet is back over three lossy hops in 4 to 8 s in the median, but [12% take up to 20 s](network/bugs/restarted-tablet-was-deaf.md). Its process needs about 9 CPU seconds before the page listens. No fault search checks this.
 - A tablet that starts on a failing disk exits, so it cannot order a landing. By the code, a relay with unflushed history forwards no order.
 - Real buildings that stay unusable, and the page under many browsers, were not attempted.
-- [`field` on three seeds](measurement/decisions/field-after-the-fixes.md) had a higher p99 of acknowledgements than the last release, and one took 205 s; not traced.
+- `field`, seed 5101, takes 205 s: after four replicas are lost, two upper relays each lead two shards, and are saturated.
 
 ## Leads of the last tests
 
-- Plans, launch records and `host_time.json` have no checksum. `replay` may pass with a tablet's archives deleted while replica disks remain.
-- The priority area's Undo and Clear have no precondition. The page's cache keys omit the error radii. `view` changes TAK's uids.
-- 17 of 93 routes crossed pixels that the plan shows as unknown. With `far_reading = "none"`, holes were announced in fragments.
-- `transfer_times` ignores removed surface, so an older view without debris may inherit a newer time. `DELETE /api/site` issues no receipt. Both were only read.
-- "Look again" [brought no report within 50 s](testing/bugs/look-again-test-flew-differently-each-time.md) in one flight. After a receipt has restored its region, the page's notice that it is no longer in force stays.
+- Without a radio time, `replay` does not report a missing archive. `host_time.json` is written only at a host's start, so an ended mission may not be refused after a time skip. `audit` exited with 2 once, for a tablet that was destroyed as it started.
+- A holder that is restored from its launch disk within 15 s of a second tablet's polls gave an incomplete read in the simulator.
+- A later sortie's launch printed that too few replicas answer to rule out an order to land, with no restart.
+- Clear does not ask about another operator's region that the page has already shown. Scouts give a false drop to the top tread on three seeds of `field-demo`. The noise estimate's few operations a pixel are not charged.
+- 31 of 103 routes crossed pixels that the plan shows as unknown. With `far_reading = "none"`, holes were announced in fragments.
+- "Look again" [brought no report within 50 s](testing/bugs/look-again-test-flew-differently-each-time.md) in one flight.
 - The `rollback` fault seems not to restore an old `annotations.sqlite`.
 - Not tested on real processes: joined sorties with drones, ArduCopter's rules, a fallen slab's verification, and packed deltas after a recovery.
 
@@ -56,18 +61,12 @@ Most are single simulated runs.
 
 | Target | Result |
 |---|---|
-| `field` usable in 165 s, within 20 s of explored, on 25 MB, p99 8 s | See [Performance](../docs/performance.md) |
-| `field-demo` in 55 s | See [Performance](../docs/performance.md) |
-| `field-1000` in 310 s, within 45 s of explored | See [Performance](../docs/performance.md) |
+| `field`, `field-1000`, and the missions under large faults | See [Performance](../docs/performance.md). A detailed `field` was not attempted: [verification displaces the textures](nodes/decisions/colour-on-large-sites.md) |
+| `field-demo` in 55 s | 60 s on one seed |
 | 1,001 processes in real time | 0.77 on one host; [over 40% stalls on eight](runtime/decisions/thousand-processes.md) |
-| `field` on one channel | 3 of the top 28 shards had committed at 164 s. Waiting scouts saturate the entrance |
-| `field` with two floors destroyed, in 420 s | Ten shards were stalled at 320 s, without an operator; not traced. No acknowledged delta was lost |
 | `field` at 50% loss in 280 s | 235 s on one seed, and not by 310 s on another |
 | `field-hardware` in 300 s | One seed: [a shard lost four voters](replication/decisions/first-voters.md#dead-first-voters-stay-in-the-first-configuration), and needed the operator. The other eleven floors passed at 310 s. No scout ended as lost |
-| `field` detailed in 600 s | 18.4 dB at 480 s, of 22.2 needed. [Verification displaces the textures](nodes/decisions/colour-on-large-sites.md). Legible at 240 s on one seed |
-| Failover in 10 s, 20 s at worst | 10.3 and 29 s, until the next commit |
 | Intake of 14 kB/s, views under 10 s at four times the load | 13.1 to 13.9 kB/s; p90 19.7 s |
-| `pollard-dropout` drained in 90 s | 0.8 of 21.5 MB were left after 105 s. That run was not scored |
 | Routing state 1.3 times | 1.44 times, before routes by position |
 | Real buildings within twice the planned flight plus 20 s | Duplex, house and tunnel pass on three seeds, and the garage on one. The fire station takes 80 s against 73, and the duplex with 8 drones up to 215 s against 165 |
 | No reachable space is left | A door at a corridor's end ranks 250th of 324 frontiers. Boxes of over 110,000 cells have only sectors |
@@ -83,8 +82,7 @@ Most are single simulated runs.
 ## Never flown
 
 - **`incident-demo` whole.** [29 of its 36 sorties](../docs/incidents.md#measurements) were flown, at 4 minutes each, before the last fixes to sorties. Its summary listed withheld acknowledgements for one shard; not examined.
-- **`incident` as packaged, beyond its first 231 s.** Its first sortie was usable at 200 s (seed 3301). With `radio_time_s = 480` it was not usable by 430 s: the archive moves 2 kB/s, and leaders answer `BUSY`.
-  A later sortie's comparisons bypass the write price.
+- **`incident` as packaged, beyond the first minutes of its second sortie.**
 - `field` with recalls, or with its scouts coming home; `pollard`; later sorties on adapters; `tilemesh mujoco` under drift.
 - No real autopilot, ROS node, thermal image or Foxglove application was tried. The searches' layouts have no building of one floor, and no hall of `field`'s size has flown.
 
@@ -97,7 +95,7 @@ Most are single simulated runs.
 - Most `field-demo` runs of `benchmarks.fault_missions failover` did not drain within 120 s; not traced. One sortie of two scouts wrote nothing: one collided, and the other never verified its pose.
 - A driver's scout that started 9 s late in a tiny building did not verify its pose within 30 s, although it read mapped tiles; not traced.
 - If all scouts restart before the first write in a building of three floors or more, the map starts much later.
-- `testbed.faults.search --compound --seeds 9107`: two of five voters are destroyed beside a restarted one while the tablet is away, and the shard stalls.
+- `testbed.faults.search --field --seeds 57508`: the independent checker cannot verify versions that only a tablet's archive held before its wipe. The audit reports no loss.
 - A shard that loses four first voters at once needs the operator, as does one that loses both other members while a third copy is made.
 - Joined scouts save nothing for about 90 s when their own replicas take over. A recall's wave is serial: 260 s on a tower.
 - Replacing the registers' holders is tested up to a round trip of 7 s.
@@ -107,9 +105,11 @@ Most are single simulated runs.
 - [The second reader's verdicts](testing/decisions/check-with-operators.md#second-reading) list the changed tests, and those that are weaker than they were.
 - **No second reader:** the product's changes to the explored share, the localizer's stalls, thin outliers and the confirmation of a later sortie's match. Nor has the independent checker's `two_live_copies`, which is weaker if all of a shard's disks are destroyed.
   With sorties, that checker reads no superseded or lost logs.
-- **Real time:** every test that uses it ran on a loaded host, but most only about three times, not ten. Four still have a window of wall time; see [the table](testing/bugs/tests-that-raced-the-wall-clock.md).
+- **Real time:** every test that uses it ran on a loaded host, but most only about three times, not ten. Two still have a window of wall time; see [the table](testing/bugs/tests-that-raced-the-wall-clock.md).
 - No [excuse of the checkers](testing/decisions/excuses-of-the-checkers.md) was removed. The bounds of unverified floor, and the restart with 16 x 12 pixels, are still weaker than they were. `--tall` was not searched again.
-- **The last full CI** failed only in the test of "Look again". Its fix passed five times alone, and has had no full run and no second reader. Nor has the admission of a restarted holder had a second reader.
+- [A further second reading](testing/decisions/second-reading-of-speed-work.md) lists seven changed tests as weaker. Two were loosened after a failure: the verified share at 130 s, and a joined scout's buffer. A test of a starved link went from 16 to 10 s.
+- **No new tester** has tried the changes to the link layer, the feed and the scouts' pacing, or the late fixes: the sagging slab, the handover's double count, the late tablet's archive, the pits' noise, the region's time and "Cut off".
+- `TILEMESH_TEST_SEED=N` varies the tests' entropy and Hypothesis, which are fixed by default.
 - **Fragile:** flown tests in `tests/exploration`, `tests/localization` and `tests/viewer` flip with any change to flights or messages. The thin-hazard test needs four verified routes, and has had from 1 to 10 on other trajectories.
 - FastAPI 0.173, which `pip install` now selects, prints two deprecation warnings for `docs_url` and `redoc_url`. The lock file has 0.171.
 - The figures on the manual's pages for the model, localization, exploration, network and devices were measured when those parts last changed, not on the final code.

@@ -14,7 +14,7 @@ Each cell has the time to a usable map in s, the time until it was seen enough, 
 | 5102 | 170; 150; 55.9; 7 | 165; 144; 54.2; 16 |
 | 5103 | 170; 142; 57.2; 19 | 175; 143; 61.6; 24 |
 
-All six were valid, with clean audits. These bytes include the links' overhead, so they are not those of [the earlier tables](time-breakdown.md).
+All six were valid, with clean audits. These sums include the report's own total, so they are twice the bytes of [the earlier tables](time-breakdown.md).
 
 The median is 5 s later, and the p99 is higher on every seed. Nine seeds of the code between the two gave 160 to 205 s and a p99 of 12 to 37 s, so three seeds cannot tell a cost from that spread. Seed 5101 was not traced.
 Later commits changed how long scouts verify floor, and were not flown on `field`.

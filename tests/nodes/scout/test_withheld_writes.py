@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from testbed.nodes.recoveries import approve_stalls, find_busiest_shard
+from testbed.nodes.recoveries import approve_stalls, find_busiest_shard, require_precondition
 from tilemesh.evaluation.audit.run_audit import audit_run
 from tilemesh.nodes.tablet.archiver import Archiver
 from tilemesh.protocol.messages import Outcome, OutcomeQuery, Status
@@ -255,3 +255,23 @@ def test_withheld_deltas_take_a_few_bytes_each_and_are_all_acknowledged(start_sw
     counts = count_samples(swarm)
     assert not counts["buffered"]
     assert counts.pop("observed") == counts.total()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="without a radio time, nobody copies the log of a shard that has lost its quorum",
+)
+def test_last_member_of_a_stalled_shard_does_not_keep_the_only_copy(start_swarm):
+    swarm = start_swarm(*SWARM, "merge.send_redundant=true")
+    swarm.run_for(35)
+    shard, (survivor_id, *_) = find_busiest_shard(swarm)
+    log = swarm.get_node(survivor_id)._service._shards[shard].log
+    entries = log.read_entries(1, log.applicable_index)
+    delta_ids = {str(entry.command.delta_id) for _, entry in entries if entry.command}
+    delta_ids &= {record["delta"] for record in swarm.read_history("ack")}
+    require_precondition(delta_ids, "the shard has acknowledged deltas")
+    for node_id in set(swarm.replica_ids) - {survivor_id}:
+        swarm.simulator.kill_node(node_id)
+    swarm.run_for(75)
+    assert delta_ids <= list_archived_ids(swarm)
