@@ -30,6 +30,7 @@ No expected failure shows the serial recall, what a handover drops, a damaged di
 - A restarted tablet is back over three lossy hops in 4 to 8 s in the median, but [12% take up to 20 s](network/bugs/restarted-tablet-was-deaf.md). Its process needs about 9 CPU seconds before the page listens. No fault search checks this.
 - A tablet that starts on a failing disk exits, so it cannot order a landing. By the code, a relay with unflushed history forwards no order.
 - Real buildings that stay unusable, and the page under many browsers, were not attempted.
+- `field` on real processes is [5 to 15 s later](measurement/decisions/limit-missions.md#as-real-processes) on three of three seeds than before the work on speed, all of it in the flight; not traced.
 - `field`, seed 5101, takes 205 s: after four replicas are lost, two upper relays each lead two shards, and are saturated.
 
 ## Leads of the last tests
@@ -76,7 +77,7 @@ Most are single simulated runs.
 | A resurvey 20% faster | 65 to 80 s, against 45 to 65 s. The pose match costs 15 s, and passages are not trusted unseen |
 | 35 browsers, each answer under 1 s | On a finished `field`: page 0.9 s, route 1.3 s, tile 0.8 s. **At 55 views a second, the page takes 7.7 s.** A plan costs 67 ms and a route graph 1 s, and the GIL probably limits the server. Untried: plans by tile, fused kernels and worker processes; see [the growing map](tablet/decisions/growing-map.md) |
 | The duplex in MuJoCo | Usable in 1 of 6 runs, before the search for doors was fixed. Three other buildings are |
-| CI in 12 minutes | About 16 minutes in a clean clone on a busy host, of which pytest takes 14, and 400 CPU minutes |
+| CI in 12 minutes | About 17 minutes in a clean clone, of which pytest takes 15, and 400 CPU minutes |
 | Less source in `viewer/` and `model/sampling/` | 13,000 lines against 8,900, and 3,700 against 3,250: findings, verified floor, coordinates and moved surface are new |
 
 ## Never flown

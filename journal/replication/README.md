@@ -67,6 +67,7 @@ Consensus, placement, storage and recovery.
 | [recovery-reuses-versions](bugs/recovery-reuses-versions.md) | A recovery used versions again, blanked the map, blocked the scouts and dropped deltas that a disk still held |
 | [refused-delta-is-restored-beside-its-replacement](bugs/refused-delta-is-restored-beside-its-replacement.md) | A delta that a new epoch had refused was restored beside its replacement |
 | [repair-filled-every-replica](bugs/repair-filled-every-replica.md) | The repair of a full replica filled all others |
+| [replica-on-a-sagging-slab-named-the-wrong-floor](bugs/replica-on-a-sagging-slab-named-the-wrong-floor.md) | A replica on a sagging slab named the wrong floor, and one collapse took 38 acknowledged deltas |
 | [restoration-hid-a-planted-election-bug](bugs/restoration-hid-a-planted-election-bug.md) | The fault search caught a planted vote during recovery only at its 21st seed |
 | [restoration-was-invisible-and-unbounded](bugs/restoration-was-invisible-and-unbounded.md) | Restoration was invisible to the drain, and unbounded in memory |
 | [restored-disk-repeats-a-recovery](bugs/restored-disk-repeats-a-recovery.md) | A disk that was restored from between `recover` and its takeover repeated the recovery |
@@ -75,6 +76,7 @@ Consensus, placement, storage and recovery.
 | [salvaged-log-committed-its-end](bugs/salvaged-log-committed-its-end.md) | A salvaged log took its uncommitted end for committed |
 | [scout-ended-out-of-contact](bugs/scout-ended-out-of-contact.md) | An exploring scout was out of contact when its sensor stopped, and never delivered |
 | [searches-excused-stalls](bugs/searches-excused-stalls.md) | The fault searches excused stalls, and omitted the faults behind the worst bugs |
+| [stalled-shard-kept-one-copy](bugs/stalled-shard-kept-one-copy.md) | A shard without a quorum kept one copy for 76 s, and then lost 165 acknowledged deltas |
 | [two-lost-floors-left-the-map-unusable](bugs/two-lost-floors-left-the-map-unusable.md) | After two floors were destroyed, the map never became usable |
 | [two-old-disks-elected-a-short-log](bugs/two-old-disks-elected-a-short-log.md) | Two old disks elected a short log, even beside a member with the whole log |
 | [uncommitted-delta-was-restored-after-its-refusal](bugs/uncommitted-delta-was-restored-after-its-refusal.md) | An uncommitted delta was refused as stale, and restored after a recovery |

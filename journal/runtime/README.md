@@ -65,6 +65,7 @@ Drivers, hosts, clocks and commands.
 | [flipped-digit-skipped-the-mission](bugs/flipped-digit-skipped-the-mission.md) | One flipped digit in a telemetry file could skip the mission |
 | [flipped-telemetry-blocked-a-host](bugs/flipped-telemetry-blocked-a-host.md) | One flipped bit in a node's telemetry kept its host from starting |
 | [foreign-radio-frame](bugs/foreign-radio-frame.md) | A foreign frame made plain radios transmit on a channel outside the plan |
+| [handover-counted-a-delta-twice](bugs/handover-counted-a-delta-twice.md) | A joined scout's unanswered delta was merged twice across the handover |
 | [handover-dropped-samples](bugs/handover-dropped-samples.md) | Joined scouts dropped what they had seen while no log was open |
 | [handover-file-ended-nodes](bugs/handover-file-ended-nodes.md) | A failed look for the handover's file ended a node |
 | [hardware-drain](bugs/hardware-drain.md) | On the hardware API, scouts sensed and flew to the last instant |

@@ -124,6 +124,7 @@ Plans, routes, markers, the page and exports.
 | [reader-rolled-back-the-marker-file](bugs/reader-rolled-back-the-marker-file.md) | `collect` changed the marker file of a killed tablet, or refused a read-only copy |
 | [recovered-region-was-called-healed](bugs/recovered-region-was-called-healed.md) | A recovered region was called healed |
 | [recovery-dialog-after-a-wipe](bugs/recovery-dialog-after-a-wipe.md) | "The tablet keeps what it shows now" was false after a wipe |
+| [regions-shared-one-time](bugs/regions-shared-one-time.md) | A guarded request removed a priority region that its author had not seen |
 | [removed-surface-inherited-a-time](bugs/removed-surface-inherited-a-time.md) | A view that lacked debris inherited the time of one that had it |
 | [repeated-post-reported-a-deleted-marker](bugs/repeated-post-reported-a-deleted-marker.md) | A repeated POST got 201 for a deleted marker |
 | [replaced-tablet-with-a-slow-clock](bugs/replaced-tablet-with-a-slow-clock.md) | A replaced tablet with a slow clock and a late link used marker ids again |
@@ -137,6 +138,7 @@ Plans, routes, markers, the page and exports.
 | [ros-map-steps](bugs/ros-map-steps.md) | The ROS map showed obstacles, trenches and stairs as free |
 | [route-began-beyond-a-pipe](bugs/route-began-beyond-a-pipe.md) | A route from beside a pipe began on its far side |
 | [route-card-hid-its-limits](bugs/route-card-hid-its-limits.md) | The route's card invited requests without end, and did not warn of a tight route |
+| [route-crosses-a-missing-top-tread](bugs/route-crosses-a-missing-top-tread.md) | A route crosses a missing top tread without a drop warning |
 | [route-end-on-the-floor-above](bugs/route-end-on-the-floor-above.md) | A route to a high point of a room ended on the floor above |
 | [route-line-hid-its-warnings](bugs/route-line-hid-its-warnings.md) | A route's line showed one drop, no hazard, and a floor that it did not reach |
 | [route-outlived-a-lost-request](bugs/route-outlived-a-lost-request.md) | After a Wi-Fi outage, a live page kept its route through a new hazard for 85 s |

@@ -20,6 +20,7 @@ Fault searches, checkers and CI.
 | [check-with-operators](decisions/check-with-operators.md) | One repeatable check on real processes, with HTTP clients on every tablet, and a second reading of the weaker tests |
 | [ci-time](decisions/ci-time.md) | CI in 12 minutes instead of 19 |
 | [excuses-of-the-checkers](decisions/excuses-of-the-checkers.md) | What the searches and the checker excuse, and which tests stay weaker |
+| [second-reading-of-speed-work](decisions/second-reading-of-speed-work.md) | A second reading of the tests that changed after b1228634 |
 
 ## Bugs
 
