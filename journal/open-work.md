@@ -10,6 +10,7 @@ What is missed, untried or newly found, worst first. [Known issues](../docs/know
 3. **Verified floor** [misses about one gap of 0.15 m in 150](model/decisions/lone-gaps-and-low-obstacles.md), and the new rules cost 14% of the verified share at the end and 34% at 100 s. The aim was none, and a tenth.
    52 new buildings were flown of 100: one pixel had a step, and no stretch was unsafe. A second test saw verified pixels on 7 to 9% of three kerbs with images of 160 and 320 pixels; not followed up.
 4. **[Old disks](replication/decisions/two-old-disks.md#what-remains):** a replica's rollback together with a tablet's loses a delta. `experiments/epoch_after_tablet_restart.patch` is an attempt.
+   With two restored disks, [one search seed has a leader without a committed entry](replication/bugs/leader-lacks-an-entry-after-two-restored-disks.md), also in the last release; not traced.
    An epoch for each full restart failed too. A refused delta after a recovery has [only arguments](replication/decisions/limits-of-a-recovery.md), of which a second reader accepts one without conditions.
 5. **[Pose errors add up over sorties](runtime/bugs/pose-errors-add-up-over-sorties.md),** from about the 20th. After 30 s, 3 of 238 turns of 5 degrees and 22 of 238 steps of 0.3 m are [unnoticed](localization/decisions/pose-steps.md). Not attempted.
 6. **Routes:** [intact stairs close](tablet/bugs/stairs-close-as-evidence-arrives.md) as often as before, although they are open twice as long. A route [crosses a missing top tread](tablet/bugs/route-crosses-a-missing-top-tread.md) unwarned.

@@ -50,6 +50,7 @@ Consensus, placement, storage and recovery.
 | [index-cell-without-a-key](bugs/index-cell-without-a-key.md) | One zeroed byte in an index stopped a replica |
 | [intact-databases-discarded](bugs/intact-databases-discarded.md) | Nodes erased or set aside intact databases after an error that was no damage |
 | [last-host-was-offered-no-recovery](bugs/last-host-was-offered-no-recovery.md) | A shard that waited for a second host was offered no recovery |
+| [leader-lacks-an-entry-after-two-restored-disks](bugs/leader-lacks-an-entry-after-two-restored-disks.md) | A leader lacks a committed entry after two disks are restored |
 | [limits-of-consensus](bugs/limits-of-consensus.md) | Some stalls and losses remain, since every protocol that ends them causes a worse one |
 | [lone-log-lost-deltas-behind-a-gap](bugs/lone-log-lost-deltas-behind-a-gap.md) | A lone survivor lost its intact deltas behind a corrupt entry |
 | [loss-replaced-a-member](bugs/loss-replaced-a-member.md) | Loss on one link replaced a healthy member |

@@ -188,3 +188,12 @@ def test_search_catches_an_injected_bug_in_a_change_of_voters(name, monkeypatch)
     failures = iterate_failures(search_types.get(name, ForkSearch), 200)
     pattern = r"lacks a committed entry|diverged|two copies|backward"
     assert any(re.search(pattern, failure) for failure in failures)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="after two disks return to an earlier configuration, a leader lacks a committed entry",
+)
+def test_leader_has_every_committed_entry_after_two_disks_are_restored():
+    RevivalSearch(9910025).run()
